@@ -13,7 +13,7 @@ from splitcast.region.manifest import Manifest, RegionParameters
 from tests.support.api import DETECTOR_IDS, build_forecast
 
 MANIFEST = Manifest(
-    parameters=RegionParameters(region_id="test", seed=0, created_at=0),
+    parameters=RegionParameters(region_id="test", seed=0, created_at=0, speed_unit="km/h"),
     sites={},
     links=(),
     coordinates={"a": (47.05, 8.3)},

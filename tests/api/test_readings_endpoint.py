@@ -13,7 +13,6 @@ import pytest
 
 from splitcast.api import readings_endpoint
 from splitcast.errors import ReplicaUnavailableError
-from splitcast.ingest.recent_rows import RecentRows
 from splitcast.storage import posts
 from splitcast.storage.changes import ChangePlanner, run_operations
 from splitcast.storage.operations import encode_operation
@@ -34,7 +33,7 @@ class Feed:
     def __init__(self, store):
         self.store, self.now = store, START + 3600
         self.backend = SimpleNamespace(
-            recent_rows=RecentRows(),
+            observe_post=lambda _: None,
             post_configuration=create_configuration(create_parameters(interval_s=300)),
             store_post=PostWriter(store.apply_operation, 300).store_post,
             count_posted_rows=lambda *_: None,
@@ -114,8 +113,8 @@ def test_key_that_is_used_for_another_body_loses_no_reading(feed):
 
 def test_rejected_rows_are_never_summed_with_later_ones(feed):
     counts = [feed.post_rows([(minute, 100)])["accepted"] for minute in range(10, 16)]
-    assert counts == [1, 0, 0, 0, 0, 0]
-    assert feed.read_flows() == {10: 100}
+    assert counts == [1, 0, 0, 0, 0, 1]
+    assert feed.read_flows() == {10: 100, 15: 100}
 
 
 def test_parts_with_a_stated_period_are_summed_across_requests(feed):

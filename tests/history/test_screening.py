@@ -276,7 +276,7 @@ def test_five_minute_totals_at_a_minute_site_are_masked_and_reported():
         road.feed(60, factor=5)
         road.now += 240
     report = road.get_report()
-    assert (report.reading_period_s, round(report.scale_factors["flow"])) == (300, 5)
+    assert round(report.scale_factors["flow"]) == 5
     assert np.isnan(road.history.read_means(road.now - 60 * np.arange(15))).all()
 
 

@@ -1,16 +1,33 @@
 import pytest
 
 from splitcast.errors import InputError
-from tests.support.readings import NOW, START, create_parameters, get_causes, get_cells, parse_body
+from tests.support.readings import (
+    NOW,
+    START,
+    create_parameters,
+    get_causes,
+    get_cells,
+    parse_body,
+    parse_paths,
+)
+
+
+def format_rows(rows):
+    """Each row is (seconds after START, the other cells)."""
+    lines = "".join(f"{START + seconds},{cells}\n" for seconds, cells in rows)
+    return f"timestamp,detector_id,flow,speed,occupancy\n{lines}"
 
 
 def parse_rows(*rows, **query):
-    """Each row is (seconds after START, the other cells)."""
-    lines = "".join(f"{START + seconds},{cells}\n" for seconds, cells in rows)
-    return parse_body(f"timestamp,detector_id,flow,speed,occupancy\n{lines}", **query)
+    return parse_body(format_rows(rows), **query)
 
 
-def test_finer_intervals_are_summed_once():
+def import_rows(directory, *rows, **options):
+    (path := directory / "counts.csv").write_text(format_rows(rows))
+    return parse_paths([path], **options)[0]
+
+
+def test_finer_intervals_are_summed_once(tmp_path):
     rows = [
         (30, "a,8,100,0.5"),
         (0, "a,2,50,0.25"),
@@ -18,26 +35,28 @@ def test_finer_intervals_are_summed_once():
         (60, "a,0"),
         (90, "a,3,70"),
     ]
-    block = parse_rows(*rows).merge_blocks()
+    block = import_rows(tmp_path, *rows).merge_blocks()
     assert get_cells(block) == {(0, "a"): 10, (1, "a"): 3}
     assert get_cells(block, quantity="speed") == {(0, "a"): 90, (1, "a"): 70}
     assert get_cells(block, quantity="occupancy") == {(0, "a"): 0.375}
 
 
-def test_partly_covered_interval_is_missing():
-    parsed = parse_rows((0, "a,1"), (30, "a,2"), (60, "a,4"), (90, "a,-1"), (0, "b,5"))
+def test_partly_covered_interval_is_missing(tmp_path):
+    parsed = import_rows(tmp_path, (0, "a,1"), (30, "a,2"), (60, "a,4"), (90, "a,-1"), (0, "b,5"))
     assert get_cells(parsed.merge_blocks()) == {(0, "a"): 3}
     assert get_causes(parsed) == {4: "incomplete", 5: "negative", 6: "incomplete"}
 
 
-def test_each_detector_has_its_own_period():
-    parsed = parse_rows((0, "a,1"), (20, "a,2"), (40, "a,3"), (0, "b,5"), (60, "b,6"))
-    assert get_cells(parsed.merge_blocks()) == {(0, "a"): 6, (0, "b"): 5, (1, "b"): 6}
+def test_detectors_of_a_file_share_one_period(tmp_path):
+    parsed = import_rows(tmp_path, (0, "a,1"), (20, "a,2"), (40, "a,3"), (0, "b,5"), (60, "b,6"))
+    assert get_cells(parsed.merge_blocks()) == {(0, "a"): 6}
+    assert parsed.rejection_counts == {"incomplete": 2}
 
 
-def test_hourly_rates_are_converted_before_summing():
+def test_hourly_rates_are_converted_before_summing(tmp_path):
     rows = [(60 * minute, "a,120") for minute in range(5)]
-    parsed = parse_rows(*rows, parameters=create_parameters(interval_s=300), flow_unit="veh/h")
+    parameters = create_parameters(interval_s=300)
+    parsed = import_rows(tmp_path, *rows, parameters=parameters, flow_unit="veh/h")
     assert get_cells(parsed.merge_blocks()) == {(0, "a"): 10}
 
 
@@ -78,8 +97,8 @@ def test_one_misaligned_row_in_a_short_request_affects_no_other_row(rows, expect
     )
 
 
-def test_two_halves_of_one_interval_are_summed():
-    assert get_cells(parse_rows((0, "a,1"), (30, "a,2")).merge_blocks()) == {(0, "a"): 3}
+def test_two_halves_of_one_interval_are_summed(tmp_path):
+    assert get_cells(import_rows(tmp_path, (0, "a,1"), (30, "a,2")).merge_blocks()) == {(0, "a"): 3}
 
 
 def test_declared_coarser_period_is_divided_evenly():

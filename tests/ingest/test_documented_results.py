@@ -1,13 +1,11 @@
-"""The inputs of IN14, each with its exact documented result and with the option that settles it.
-
-Single parts and evenly spaced corrections are open, with expected failures in test_periods.py.
-"""
+"""Ambiguous inputs, each with its exact documented result and with the option that settles it."""
 
 import json
 
 import pytest
 
 from splitcast.errors import InputError
+from splitcast.region.readings import sum_parts
 from tests.support.readings import START, get_cells, parse_body
 
 
@@ -31,16 +29,19 @@ def test_single_row_is_a_whole_interval():
     assert read_result(format_rows([30], 12, True)) == ({}, {"misaligned": 1})
 
 
-def test_parts_in_one_json_body_are_summed():
-    assert read_result(format_rows([0, 30], 11, True)) == (create_cells([0], 22), {})
+def test_parts_in_one_json_body_are_summed_only_with_their_period():
+    body = format_rows([0, 30], 11, True)
+    assert read_result(body) == (create_cells([0], 11), {"misaligned": 1})
+    (parts,) = parse_body(body, source_interval="30").parts
+    assert get_cells(sum_parts(parts, 60)) == create_cells([0], 22)
 
 
 @pytest.mark.parametrize(
     ("seconds", "is_json", "period_s", "expected"),
     [
         (range(0, 3600, 300), True, 300, create_cells(range(60), 20)),
-        (range(0, 1500, 300), False, 300, create_cells(range(25), 20)),
-        (range(0, 720, 120), False, 60, create_cells(range(0, 12, 2), 100)),
+        (range(0, 3000, 300), False, 300, create_cells(range(50), 20)),
+        (range(0, 2400, 120), False, 60, create_cells(range(0, 40, 2), 100)),
     ],
 )
 def test_coarser_spacing_needs_its_period(seconds, is_json, period_s, expected):

@@ -5,7 +5,7 @@ from zoneinfo import ZoneInfo
 
 import pytest
 
-from tests.support.readings import START, create_parameters, get_cells
+from tests.support.readings import START, create_parameters, get_cells, parse_paths
 from tests.support.tables import describe_refusal, parse_table
 
 BERLIN = ZoneInfo("Europe/Berlin")
@@ -87,9 +87,9 @@ def test_zeros_of_the_skipped_hour_replace_no_count(label):
 
 def test_one_pass_of_end_times_keeps_only_the_unambiguous_periods():
     rows = [f"{AUTUMN},{format_quarter(index)},a,{index}" for index in range(7, 14)]
-    expected = {"01:30+0200": 7, "01:45+0200": 8, "03:00+0100": 13}
+    expected = {"01:30+0200": 7, "03:00+0100": 13}
     assert read_flows(["date,end time,id,flow", *rows]) == expected
-    assert read_flows(["date,end time,id,flow", *rows[-2:]]) == {"02:45+0100": 12, "03:00+0100": 13}
+    assert read_flows(["date,end time,id,flow", *rows[-2:]]) == {"03:00+0100": 13}
 
 
 def test_missing_hourly_row_moves_no_other_to_the_first_pass():
@@ -113,9 +113,15 @@ def test_both_passes_of_end_times(interval_s, is_wall_clock):
 
 @pytest.mark.parametrize("offset", ["+0200", "+0100"])
 @pytest.mark.parametrize(("interval_s", "period_s"), [(60, 30), (300, 60)])
-def test_live_parts_are_summed_in_the_repeated_hour(monkeypatch, offset, interval_s, period_s):
+def test_live_parts_are_summed_in_the_repeated_hour(
+    monkeypatch, tmp_path, offset, interval_s, period_s
+):
     start = datetime.fromisoformat(f"{AUTUMN} 02:10{offset}")
     monkeypatch.setattr("tests.support.readings.NOW", start.timestamp() + interval_s + 5)
     times = [start + timedelta(seconds=seconds) for seconds in range(0, interval_s, period_s)]
     lines = ["time,id,flow", *(f"{time:%F %T},a,10" for time in times)]
-    assert read_flows(lines, interval_s) == {f"02:10{offset}": 10 * len(times)}
+    (path := tmp_path / "counts.csv").write_text("\n".join(lines))
+    parameters = create_parameters(interval_s=interval_s, time_zone=BERLIN.key)
+    (parsed,) = parse_paths([path], parameters, max_delay=600)
+    minute = (start.timestamp() - START) / 60
+    assert get_cells(parsed.merge_blocks()) == {(minute, "a"): 10 * len(times)}

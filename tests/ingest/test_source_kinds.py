@@ -278,7 +278,9 @@ def test_live_feed_in_local_time_loses_nothing_in_the_repeated_hour(
         times = [datetime.fromtimestamp(time, ZoneInfo("Europe/Berlin")) for time in sent]
         lines = [f"{time:%Y-%m-%d %H:%M},a,{time.timestamp() // 60 % 1000}" for time in times]
         monkeypatch.setattr("tests.support.readings.NOW", sent[-1] + interval_s + 20)
-        parsed = parse_body("\n".join(["time,id,flow", *lines]), parameters=parameters)
+        parsed = parse_body(
+            "\n".join(["time,id,flow", *lines]), parameters=parameters, max_delay="900"
+        )
         cells = get_cells(parsed.merge_blocks())
         assert all(flow == (START / 60 + minute) % 1000 for (minute, _), flow in cells.items())
         stored |= cells

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.ingest.test_periods import list_flows, parse_seconds
+from tests.ingest.test_periods import list_flows, post_seconds
 from tests.support.readings import create_parameters, get_cells, parse_paths
 from tests.support.tables import DAY, QUARTER_HOURS, create_workbook, parse_table
 
@@ -12,7 +12,7 @@ EXPECTED = {(0, "a"): 90}
 
 def test_two_pairs_of_extra_rows_change_no_whole_interval():
     expected = dict.fromkeys(range(0, 7200, 60), 10)
-    assert list_flows(parse_seconds(sorted([*expected, 630, 690, 810, 870]))) == expected
+    assert list_flows(post_seconds(sorted([*expected, 630, 690, 810, 870]))) == expected
 
 
 def test_hourly_in_a_unit_list_is_not_discarded():

@@ -21,7 +21,6 @@ from splitcast.api.worker_endpoints import answer_worker_request
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import NeighborStatus, SiteStatus
 from splitcast.history.history import History
-from splitcast.ingest.recent_rows import RecentRows
 from splitcast.region.certificates import generate_api_identity
 from splitcast.region.manifest import Manifest, RegionParameters, SiteEntry
 from splitcast.region.site_configuration import SiteConfiguration, SiteSettings
@@ -109,7 +108,7 @@ def encode_post(
 
 class FakeBackend:
     def __init__(self, directory, https):
-        self.recent_rows = RecentRows()
+        self.required_options = []
         # While it is bound, the kernel assigns the port to no other socket.
         reservation = socket.socket()
         weakref.finalize(self, reservation.close)
@@ -126,7 +125,9 @@ class FakeBackend:
             operator_tokens=(OPERATOR_TOKEN,),
         )
         manifest = Manifest(
-            parameters=RegionParameters(region_id="test", seed=0, created_at=0, replay=True),
+            parameters=RegionParameters(
+                region_id="test", seed=0, created_at=0, replay=True, speed_unit="km/h"
+            ),
             sites={"s1": SiteEntry(detectors=DETECTOR_IDS, neighbors=())},
             links=(),
         )
@@ -215,6 +216,12 @@ class FakeBackend:
 
     def preview_operation(self, operation):
         return OperationResult()
+
+    def observe_post(self, readings):
+        self.required_options += readings.list_required_options()
+
+    def report_required_options(self, options):
+        self.required_options += options
 
     def count_posted_rows(self, accepted_count, rejection_counts, unknown_ids):
         pass

@@ -21,6 +21,7 @@ NOW = START + 365 * 86_400
 
 
 def create_parameters(**fields):
+    fields = {"speed_unit": "km/h", **fields}
     return RegionParameters(region_id="test", seed=1, created_at=START, **fields)
 
 

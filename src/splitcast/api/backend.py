@@ -11,7 +11,7 @@ from splitcast.api.request_parser import Request
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
 from splitcast.history.history import History
-from splitcast.ingest.recent_rows import RecentRows
+from splitcast.ingest.report import ParsedReadings
 from splitcast.region.readings import ReadingBlock, ReadingParts
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.storage.operations import Operation, OperationResult
@@ -73,8 +73,6 @@ class ServingBackend(Protocol):
 class SiteBackend(Protocol):
     """The worker's. Several threads call the methods."""
 
-    recent_rows: RecentRows
-
     @property
     def post_configuration(self) -> SiteConfiguration:
         """The server's configuration, even while its history is still loading."""
@@ -100,6 +98,12 @@ class SiteBackend(Protocol):
 
     def preview_operation(self, operation: Operation) -> OperationResult:
         """Return the counts that `apply_operation` would return, and change nothing."""
+
+    def observe_post(self, readings: ParsedReadings) -> None:
+        """Note what a request shows about its feed. Call it before `store_post`."""
+
+    def report_required_options(self, options: list[str]) -> None:
+        """Raise a problem, since a request was refused or lost rows without these `options`."""
 
     def count_posted_rows(
         self, accepted_count: int, rejection_counts: Mapping[str, int], unknown_ids: list[str]

@@ -12,7 +12,10 @@ from msgspec.structs import replace
 
 from splitcast.api.endpoint import Call, Endpoint, describe
 from splitcast.api.responses import encode_response
+from splitcast.errors import InputError
+from splitcast.ingest.report import ParsedReadings
 from splitcast.ingest.request import ReadingsQuery, parse_readings_request
+from splitcast.ingest.source import find_options
 from splitcast.region.readings import ReadingBlock, ReadingParts
 from splitcast.storage.changes import run_operations
 from splitcast.storage.operations import StoreReadings
@@ -62,14 +65,7 @@ class IngestReply(Struct):
 
 def post_readings(call: Call) -> bytes:
     request_id = _compute_request_id(call)
-    readings = parse_readings_request(
-        call.open_body(),
-        call.request.headers.get(b"content-type", b"").decode("latin-1"),
-        call.get_parameters(),
-        call.backend.post_configuration,
-        time(),
-        call.backend.recent_rows,
-    )
+    readings = _parse_request(call)
     if readings.dry_run:
         readings.summed_parts.clear()  # their sums are counted
     contents = list(split_contents(readings.load_contents(), readings.interval_s))
@@ -77,6 +73,7 @@ def post_readings(call: Call) -> bytes:
         operations = map(_hide_values, plan_request(contents))
         result = run_operations(call.backend.preview_operation, operations)
     else:
+        call.backend.observe_post(readings)
         result = call.backend.store_post(contents, request_id, call.request.arrival_time)
         call.backend.count_posted_rows(
             readings.accepted_count, readings.rejection_counts, readings.list_unknown_ids()
@@ -88,6 +85,20 @@ def post_readings(call: Call) -> bytes:
         "pending_intervals": result.pending_intervals,
     }
     return encode_response(orjson.dumps(reply))
+
+
+def _parse_request(call: Call) -> ParsedReadings:
+    content_type = call.request.headers.get(b"content-type", b"").decode("latin-1")
+    parameters, configuration = call.get_parameters(), call.backend.post_configuration
+    try:
+        return parse_readings_request(
+            call.open_body(), content_type, parameters, configuration, time()
+        )
+    except InputError as error:
+        is_dry_run = parameters.get("dry_run", "").lower() in ("true", "1")
+        if (options := find_options(str(error))) and not is_dry_run:
+            call.backend.report_required_options(options)
+        raise
 
 
 def _hide_values(operation: StoreReadings) -> StoreReadings:

@@ -8,7 +8,7 @@ import numpy as np
 
 from splitcast.history.arrays import Booleans, Floats, Integers, average_present
 from splitcast.history.feed_health import FeedHealth
-from splitcast.history.periods import mark_periods, resolve_annotations
+from splitcast.history.periods import Period, mark_periods, resolve_annotations, resolve_exclusions
 from splitcast.history.reports import ScreeningReport, Span, find_flag_start, find_suspect_spans
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause
@@ -45,6 +45,9 @@ class History:
         self.version = 0
         self.latest_timestamp: int | None = None
         self.annotations: Sequence[Annotation] = ()
+        self.needs_reload = False  # its readings were added under other `_exclusions`
+        self._exclusions: frozenset[Period] = frozenset()
+        self._has_input = False
         self._columns = {detector_id: index for index, detector_id in enumerate(detector_ids)}
         self._aliases = aliases or {}
         self._columns |= {alias: self._columns[key] for alias, key in self._aliases.items()}
@@ -90,8 +93,11 @@ class History:
     def set_annotations(self, annotations: Sequence[Annotation]) -> None:
         """Replace the operator's annotations, and screen the affected readings again."""
         periods = resolve_annotations(annotations, self._columns, self.grid.interval_s)
+        exclusions = resolve_exclusions(annotations, self._columns, self.grid.interval_s)
         with self._write_lock:
             self.annotations = annotations
+            self.needs_reload |= self._has_input and exclusions != self._exclusions
+            self._exclusions = exclusions
             if periods != self._readings.screener.periods:
                 self._readings.set_periods(periods)
                 self._publish_changes()
@@ -108,7 +114,8 @@ class History:
         with self._write_lock:
             other._readings.set_periods(self._readings.screener.periods)
             other._readings.set_nearby(self._readings.screener.nearby)
-            self._readings = other._readings
+            self._readings, self._has_input = other._readings, True
+            self.needs_reload = other._exclusions != self._exclusions
             self._publish_changes()
 
     def export_snapshot(self) -> bytes | None:
@@ -126,6 +133,14 @@ class History:
     def has_detector(self, detector_id: str) -> bool:
         """Return whether detector_id is an own detector, or an alias of one."""
         return detector_id in self._columns
+
+    def get_columns(self, detector_ids: Iterable[str]) -> list[int]:
+        """Return the columns of those `detector_ids` that are own detectors or their aliases."""
+        return [self._columns[key] for key in detector_ids if key in self._columns]
+
+    def find_readings(self, rows: Integers | range, column: int | None = None) -> Booleans:
+        """Return [*rows.shape, D or 1]: where the target has a reading, usable or not."""
+        return np.asarray(self._readings.targets.read_rows(rows, column) >= 0)
 
     def has_quantity(self, quantity: Quantity) -> bool:
         """Return whether any reading of quantity was added."""
@@ -314,6 +329,11 @@ class History:
                 shape = len(values), len(self.detector_ids)
                 aligned[quantity] = np.full(shape, np.nan, np.float32)
                 aligned[quantity][:, columns] = values[:, sources]
+        self._has_input = True
+        if (exclusions := self._exclusions) and len(block.timestamps):
+            rows = block.timestamps // self.grid.interval_s
+            is_excluded = mark_periods(exclusions, "unknown_period", rows, len(self.detector_ids))
+            aligned = {x: np.where(is_excluded, np.float32(np.nan), y) for x, y in aligned.items()}
         has_reading = np.zeros(len(block.timestamps), np.bool_)
         for values in aligned.values():
             has_reading |= (values >= 0).any(axis=1)

@@ -34,7 +34,24 @@ def resolve_annotations(
             int((annotation.end or annotation.start).timestamp()),
         )
         for annotation in annotations
-        if not columns.keys().isdisjoint(annotation.detectors)
+        if annotation.kind != "unknown_period"
+        and not columns.keys().isdisjoint(annotation.detectors)
+    )
+
+
+def resolve_exclusions(
+    annotations: Sequence[Annotation], columns: Mapping[str, int], interval_s: int
+) -> frozenset[Period]:
+    """Return the spans whose readings the history omits, since their period is unknown."""
+    return frozenset(
+        Period(
+            item.kind,
+            int(item.start.timestamp()) // interval_s,
+            -(-int(item.end.timestamp()) // interval_s) if item.end else NO_ROW,
+            tuple(columns[name] for name in item.detectors if name in columns),
+        )
+        for item in annotations
+        if item.kind == "unknown_period" and not columns.keys().isdisjoint(item.detectors)
     )
 
 

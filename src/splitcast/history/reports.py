@@ -13,7 +13,6 @@ from splitcast.history.screening.occupancy import compute_undecided_limits
 from splitcast.history.time_grid import DAY_S, HOUR_S
 from splitcast.region.manifest import Quantity
 
-MIN_PERIOD_ROWS = 4  # rows with readings that prove a period
 FIRST_SEARCH_ROWS = 256
 
 
@@ -28,7 +27,6 @@ class ScreeningReport:
     masked_counts: dict[str, int]  # readings of the last 24 hours, by cause
     scale_factors: dict[Quantity, float]  # by which the whole feed is wrong now
     last_wrong_scale_time: int | None  # of the last 24 hours
-    reading_period_s: int | None  # the spacing of the newest readings, if above the interval
 
 
 def build_report(readings: ScreenedReadings, origin: int) -> ScreeningReport:
@@ -40,12 +38,6 @@ def build_report(readings: ScreenedReadings, origin: int) -> ScreeningReport:
     suspects = causes.take(indices)
     counts = np.bincount(suspects, minlength=len(Cause)).tolist()
     wrong_rows = start + indices[suspects == Cause.WRONG_SCALE] // causes.shape[1]
-    for row_count in (MIN_PERIOD_ROWS, len(causes)):  # the first suffices for most feeds
-        values = readings.targets.read_rows(range(stop_row - row_count, stop_row))
-        if len(present_rows := np.flatnonzero((values >= 0).any(axis=1))) >= MIN_PERIOD_ROWS:
-            break
-    spacings = np.diff(present_rows[-MIN_PERIOD_ROWS:])
-    is_periodic = len(spacings) == MIN_PERIOD_ROWS - 1 and 1 < spacings.min() == spacings.max()
     return ScreeningReport(
         masked_counts={
             cause.name.lower(): counts[cause] for cause in Cause if cause >= FIRST_SUSPECT
@@ -56,7 +48,6 @@ def build_report(readings: ScreenedReadings, origin: int) -> ScreeningReport:
             if shift.is_wrong
         },
         last_wrong_scale_time=int(wrong_rows[-1]) * interval_s if len(wrong_rows) else None,
-        reading_period_s=int(spacings[0]) * interval_s if is_periodic else None,
     )
 
 

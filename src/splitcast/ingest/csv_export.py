@@ -9,9 +9,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitcast.ingest.cells import TextIndex
-from splitcast.ingest.coarse_spans import find_coarse_spans
-from splitcast.ingest.periods import Periods
-from splitcast.ingest.samples import LITERAL_TEXTS, QUANTITIES, Samples, create_samples
+from splitcast.ingest.gaps import Spacing
+from splitcast.ingest.periods import find_coarser_period
+from splitcast.ingest.samples import LITERAL_TEXTS, QUANTITIES, Samples, create_samples, has_value
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.ingest.validation import infer_small_occupancy_unit
 from splitcast.region.manifest import Quantity, RegionParameters
@@ -34,7 +34,6 @@ def find_required_columns(
         has_occupancy |= "occupancy" in block.values and "occupancy" in quantities
         for key in block.detector_ids:
             detectors.setdefault(key, len(detectors))
-    periods = Periods(len(detectors), interval_s)
 
     def iterate_windows() -> Iterator[Samples]:
         for block in read_blocks():
@@ -49,8 +48,9 @@ def find_required_columns(
                 samples[quantity] = block.values[quantity].ravel()
             yield samples
 
-    windows = (samples[~np.isnan(samples[target])] for samples in iterate_windows())
-    if find_coarse_spans(windows, periods.by_detector, interval_s, is_end_time=False).size:
+    spacing = Spacing((x[has_value(x)] for x in iterate_windows()), len(detectors))
+    valued = Spacing((x[~np.isnan(x[target])] for x in iterate_windows()), len(detectors))
+    if find_coarser_period(spacing, interval_s) or len(valued.find_coarse_runs(interval_s)):
         columns["period_s"] = str(interval_s)
     is_fraction = has_occupancy and (
         parameters.target != "occupancy" or parameters.unit == "fraction"
@@ -58,7 +58,7 @@ def find_required_columns(
     speed_unit = parameters.get_speed_unit()
     if (
         is_fraction
-        and infer_small_occupancy_unit(iterate_windows(), periods, speed_unit=speed_unit)
+        and infer_small_occupancy_unit(iterate_windows(), interval_s, speed_unit=speed_unit)
         != "fraction"
     ):
         columns["occupancy_unit"] = "fraction"

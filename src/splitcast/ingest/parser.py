@@ -14,20 +14,18 @@ import numpy as np
 from msgspec import structs
 
 from splitcast.errors import InputError
-from splitcast.ingest import aggregation, validation
+from splitcast.ingest import aggregation, periods, validation
 from splitcast.ingest.csv_format import read_csv
 from splitcast.ingest.detector_index import DetectorIndex
 from splitcast.ingest.doubts import check_doubt
 from splitcast.ingest.gaps import encode_keys
 from splitcast.ingest.json_format import read_json
-from splitcast.ingest.periods import Periods, check_labeled_period, infer_interval, infer_periods
-from splitcast.ingest.recent_rows import RecentRows
 from splitcast.ingest.report import ParsedReadings
 from splitcast.ingest.sample_set import ReadContext, SampleSet
 from splitcast.ingest.samples import REJECTED, Samples
 from splitcast.ingest.source import SourceDescription, format_option
 from splitcast.ingest.spool import Spool, SpooledBlocks
-from splitcast.region.manifest import Quantity
+from splitcast.region.manifest import UNSPECIFIED_UNIT, Quantity
 from splitcast.region.readings import ReadingParts, sum_parts
 from splitcast.region.site_configuration import SiteConfiguration
 
@@ -54,7 +52,6 @@ class ReadingsParser:
 
     def __init__(self, context: ReadContext) -> None:
         self._context = context
-        self.recent_rows: RecentRows | None = None  # of the earlier requests to a running site
         self.has_store = False  # which keeps the parts of incomplete intervals
         self._site_table: SiteTable = {}
         self._spool = Spool()
@@ -138,34 +135,35 @@ class ReadingsParser:
         quantity, max_cell_count = context.description.quantity, context.max_cell_count
         target = quantity if quantity and quantity in facts.quantities else facts.quantities[0]
         stated_period_s = context.description.source_interval or facts.period_s
-        sample_set.resolve_clock_changes(
-            self.recent_rows.feed_history if self.recent_rows else None
-        )
-        interval_s = context.interval_s or stated_period_s or infer_interval(sample_set)
+        sample_set.resolve_clock_changes()
+        interval_s = context.interval_s or stated_period_s or periods.infer_interval(sample_set)
+        period_s, contradictions = stated_period_s or interval_s, {}
+        if sample_set.has_several_times and not context.description.source_interval:
+            if stated_period_s:
+                periods.check_labeled_period(sample_set, stated_period_s, interval_s)
+            elif max_cell_count:
+                contradictions = periods.find_contradictions(sample_set, interval_s, target)
+            else:
+                period_s = periods.find_file_period(sample_set, interval_s, target)
+        validation.infer_occupancy_unit(sample_set, period_s)
         detectors = context.detectors
-        periods = Periods(len(detectors.detector_ids), stated_period_s or interval_s)
-        if sample_set.has_several_times and not stated_period_s:
-            periods = infer_periods(sample_set, interval_s, target)
-        elif sample_set.has_several_times and not context.description.source_interval:
-            check_labeled_period(sample_set, stated_period_s or interval_s, interval_s)
-        validation.infer_occupancy_unit(sample_set, periods)
         result = ParsedReadings(
             context.source, target, interval_s, detectors.known_ids, facts, sample_set.findings
         )
-        duplicates, interval_count = aggregation.Duplicates(target, len(periods.by_detector)), 0
+        duplicates, interval_count = aggregation.Duplicates(target, len(detectors.detector_ids)), 0
         for samples in sample_set.iterate_windows():
-            samples = periods.reject_ambiguous(samples, sample_set)
-            if self.recent_rows and not stated_period_s:
-                is_whole = periods.get_periods(samples) == interval_s
-                with self.recent_rows.lock:
-                    samples = self.recent_rows.reject_other_periods(
-                        samples, is_whole, sample_set, interval_s
-                    )
+            if contradictions:
+                samples = periods.reject_contradictions(samples, sample_set, contradictions)
             if stated_count := np.count_nonzero(samples["period_s"]):
                 samples = samples[samples["period_s"] != REJECTED]
                 stated_count = np.count_nonzero(samples["period_s"])
             returns_parts = max_cell_count and (stated_period_s or stated_count == len(samples))
-            samples["period_s"] = periods.get_periods(samples)
+            if max_cell_count and not stated_period_s:
+                result.posted_rows.add_unstated(samples, interval_s, sample_set.is_end_time)
+            if max_cell_count and (stated_period_s or stated_count):
+                is_stated = samples["period_s"] >= (not stated_period_s)
+                result.posted_rows.stated_detectors.append(samples["detector"][is_stated])
+            samples["period_s"] = np.where(samples["period_s"], samples["period_s"], period_s)
             samples = validation.align_samples(samples, sample_set, interval_s)
             samples = validation.clean_values(samples, sample_set, target)
             result.accepted_count += len(samples)
@@ -175,15 +173,15 @@ class ReadingsParser:
                     f"{context.source} covers more than {max_cell_count:,} intervals; "
                     "split it or use `splitcast site import`"
                 )
-            if len(samples) and self.recent_rows:
-                with self.recent_rows.lock:
-                    self.recent_rows.feed_history.record_samples(
-                        samples, detectors.known_ids, sample_set.direction, context.now
-                    )
             if len(samples):
                 self._add_blocks(result, duplicates.merge_samples(samples), bool(returns_parts))
         duplicates.check_conflicts(sample_set, result.accepted_count)
         result.duplicate_count = duplicates.count
+        result.has_unconverted_speeds = (
+            context.stored_units.get("speed") == UNSPECIFIED_UNIT
+            and (facts.units.get("speed") or context.description.speed_unit or "km/h") != "km/h"
+            and "speed" in sample_set.findings.ignored_counts
+        )
         return result
 
     def _remove_superseded_parts(self, result: ParsedReadings, complete: Samples) -> None:
@@ -204,11 +202,11 @@ class ReadingsParser:
             self._incomplete[index] = other, parts[~np.isin(old, new)]
 
     def _add_blocks(self, result: ParsedReadings, samples: Samples, returns_parts: bool) -> None:
-        interval_s, periods = result.interval_s, samples["period_s"]
+        interval_s, periods_s = result.interval_s, samples["period_s"]
         detector_ids = self._context.detectors.detector_ids
-        is_uniform = not np.count_nonzero(periods != periods[0])
-        for period_s in (periods[:1] if is_uniform else np.unique(periods)).tolist():
-            selected = samples if is_uniform else samples[periods == period_s]
+        is_uniform = not np.count_nonzero(periods_s != periods_s[0])
+        for period_s in (periods_s[:1] if is_uniform else np.unique(periods_s)).tolist():
+            selected = samples if is_uniform else samples[periods_s == period_s]
             for parts, block, cells in aggregation.build_blocks(
                 selected, detector_ids, interval_s, period_s
             ):

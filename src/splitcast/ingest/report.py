@@ -9,11 +9,15 @@ from typing import Any
 import numpy as np
 
 from splitcast.ingest.cells import MAX_QUOTED_LENGTH, TextIndex
+from splitcast.ingest.posted_rows import PostedRows
 from splitcast.ingest.samples import MAX_EXAMPLES_PER_CAUSE, QUANTITIES, Findings, InputFacts
+from splitcast.ingest.source import find_options
 from splitcast.ingest.spool import SpooledBlocks
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.region.manifest import Quantity
 from splitcast.region.readings import ReadingBlock, ReadingParts
+
+BAD_ROW_CAUSES = ("misaligned", "unknown_detector", "invalid_timestamp")
 
 
 @dataclass
@@ -28,9 +32,11 @@ class ParsedReadings:
     parts: list[ReadingParts] = field(default_factory=list)  # for the store to sum
     # By period_s, the parts that `blocks` has the sums of. A later post may correct one of them.
     summed_parts: dict[int, SpooledBlocks] = field(default_factory=dict)
+    posted_rows: PostedRows = field(default_factory=PostedRows)  # of a request
     accepted_count: int = 0
     unsummed_part_count: int = 0  # accepted rows of an import whose intervals lack other parts
     duplicate_count: int = 0
+    has_unconverted_speeds: bool = False  # ignored, since the region's speed_unit is unspecified
     dry_run: bool = False
 
     @property
@@ -39,6 +45,16 @@ class ParsedReadings:
 
     def list_unknown_ids(self) -> list[str]:
         return _limit_texts(self.findings.unknown_detectors)
+
+    def list_required_options(self) -> list[str]:
+        """Return the options without which rows were rejected, other than as single bad rows."""
+        options = (
+            option
+            for _, cause, message in self.findings.rejections
+            for option in find_options(message)
+            if cause not in BAD_ROW_CAUSES or option == "max_delay"
+        )
+        return list(dict.fromkeys(options))
 
     def load_contents(self) -> Iterator[ReadingBlock | ReadingParts]:
         """Yield all that is to be stored."""

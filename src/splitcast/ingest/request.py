@@ -2,14 +2,12 @@
 
 import re
 from collections.abc import Mapping
-from copy import deepcopy
 from typing import IO, Annotated
 
 import msgspec
 
 from splitcast.errors import InputError
 from splitcast.ingest.parser import create_site_parser
-from splitcast.ingest.recent_rows import RecentRows
 from splitcast.ingest.report import ParsedReadings
 from splitcast.ingest.source import (
     SourceDescription,
@@ -38,7 +36,6 @@ def parse_readings_request(
     query: Mapping[str, str],
     configuration: SiteConfiguration,
     now: float,
-    recent_rows: RecentRows | None = None,
 ) -> ParsedReadings:
     """Parse JSON, CSV, XML or a multipart form. Raises InputError if it is unusable as a whole."""
     fields = dict(query)
@@ -55,7 +52,6 @@ def parse_readings_request(
     parser = create_site_parser(
         create_description(fields, saved), configuration, now, MAX_CELL_COUNT
     )
-    parser.recent_rows = deepcopy(recent_rows) if dry_run else recent_rows
     media_type = content_type.partition(";")[0].strip().lower()
     parts = _split_form(body, content_type) if media_type == "multipart/form-data" else [body]
     parts = [part for part in parts if not parser.load_site_table(part, SOURCE)]

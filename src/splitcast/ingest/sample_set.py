@@ -16,15 +16,9 @@ from numpy.typing import NDArray
 
 from splitcast.history.time_grid import DAY_S, HOUR_S
 from splitcast.ingest.cells import Column, quote_text
-from splitcast.ingest.daylight_saving import (
-    MIN_LIVE_DELAY_S,
-    UNDETERMINED,
-    RepeatedRows,
-    assign_passes,
-)
+from splitcast.ingest.daylight_saving import UNDETERMINED, RepeatedRows, assign_passes
 from splitcast.ingest.detector_index import UNKNOWN_DETECTOR, DetectorIndex
 from splitcast.ingest.evidence import Evidence
-from splitcast.ingest.feed_history import FeedHistory
 from splitcast.ingest.gaps import encode_keys
 from splitcast.ingest.samples import REJECTED, SAMPLE_TYPE, Findings, InputFacts, Samples, get_keys
 from splitcast.ingest.source import SourceDescription, format_option
@@ -156,10 +150,10 @@ class SampleSet:
                 rounded[is_short] += 60
         return np.asarray(rounded, np.int32)
 
-    def resolve_clock_changes(self, history: FeedHistory | None = None) -> None:
-        """Call this after the last batch. Only a request has a `history`."""
+    def resolve_clock_changes(self) -> None:
+        """Call this after the last batch."""
         self._resolve_skipped_hours()
-        self._resolve_repeated_hours(history)
+        self._resolve_repeated_hours()
 
     def iterate_windows(self) -> Iterator[Samples]:
         """Yield all samples, in ascending spans of whole hours, which split no interval.
@@ -239,7 +233,7 @@ class SampleSet:
             self.findings.reject_samples(samples, mask, "invalid_timestamp", message)
         )
 
-    def _resolve_repeated_hours(self, history: FeedHistory | None) -> None:
+    def _resolve_repeated_hours(self) -> None:
         if not self._repeated_hours:
             return
         samples, second_times = map(np.concatenate, zip(*self._repeated_hours, strict=True))
@@ -254,32 +248,15 @@ class SampleSet:
         )
         ends = np.array([samples["timestamp"], second_times]) + periods * (not self.is_end_time)
         distances = self._measure_distances(samples, second_times)
-        history = history or FeedHistory()
-        feed_masks = history.classify_feeds(samples, context.detectors.known_ids)
-        rows = RepeatedRows(samples, periods, context.now - ends, distances, *feed_masks)
+        max_delays = self._find_max_delays(samples, periods)
+        rows = RepeatedRows(samples, periods, context.now - ends, distances, max_delays)
         passes = assign_passes(rows, self.direction, cache(self._has_duplicates))
-        passes[context.now - second_times < MIN_LIVE_DELAY_S] = 0  # the second has not begun
-        for start in self.time_parser.repeated_hour_starts:
-            # In a table with each time of day once, 02:00 ends the period before the repeated
-            # hour. With only 02:00 and 03:00, another row for 02:00 may just be missing.
-            is_near = abs(samples["timestamp"] - start) <= HOUR_S
-            keys = get_keys(samples[is_near])
-            if len(np.unique(keys)) == len(keys) and self._has_times_between(
-                start - HOUR_S + 1, start
-            ):
-                counts = np.bincount(samples["detector"], is_near)[samples["detector"]]
-                passes[
-                    (samples["timestamp"] == start) & (passes == UNDETERMINED) & (counts > 2)
-                ] = 0
-        for end in self.time_parser.repeated_hour_ends:
-            # A first end time 03:00 before later rows ends the second pass.
-            is_end = (second_times == end) & (passes == UNDETERMINED)
-            if is_end.any() and self._has_times_between(end + 1, end + HOUR_S + 1):
-                counts = np.bincount(samples["detector"], abs(second_times - end) <= HOUR_S)
-                passes[is_end & (counts[samples["detector"]] == 1)] = 1
         samples["timestamp"] = np.where(passes == 1, second_times, samples["timestamp"])
         transition = self.time_parser.describe_transition(is_repeated=True)
-        message = f"the rows do not hold both passes in order, and {transition}"
+        message = (
+            f"the rows do not hold both passes in order, and {transition}. A live feed that is "
+            f"never an hour late can declare {format_option('max_delay', 'SECONDS')}"
+        )
         mask = passes == UNDETERMINED
         self._keep_samples(
             self.findings.reject_samples(samples, mask, "invalid_timestamp", message)
@@ -301,9 +278,17 @@ class SampleSet:
             distances = np.minimum(distances, gaps)
         return np.where(distances < DAY_S, distances, np.inf)
 
-    def _has_times_between(self, start: int, end: int) -> bool:
-        windows = (samples["timestamp"] for samples in self.iterate_windows())
-        return any(((times >= start) & (times < end)).any() for times in windows)
+    def _find_max_delays(self, samples: Samples, periods: NDArray[np.int64]) -> NDArray[np.float64]:
+        """Return RepeatedRows.max_delays_s, with inf where a detector has an older row."""
+        context = self.context
+        if context.description.max_delay is None:
+            return np.full(len(samples), np.inf)
+        oldest = np.full(len(context.detectors.detector_ids), context.now)
+        for window in self.iterate_windows():
+            np.minimum.at(oldest, window["detector"], window["timestamp"])
+        delays = context.now - oldest[samples["detector"]] - periods * (not self.is_end_time)
+        max_delay = context.description.max_delay
+        return np.where(delays <= max_delay, max_delay, np.inf)
 
     def _has_duplicates(self) -> bool:
         keys = map(get_keys, self.iterate_windows())

@@ -20,6 +20,7 @@ from splitcast.region.site_configuration import SOURCES_FILE
 
 SOURCE_VERSION = 1
 MAX_PERIOD_S = 86_400
+MAX_DECLARED_DELAY_S = 3500  # a row that may be an hour late fits both passes of that hour
 NAME_PATTERN = re.compile(r"[A-Za-z0-9_-]{1,64}")
 
 DateOrder = Literal["dmy", "mdy", "ymd"]
@@ -84,7 +85,11 @@ class SourceDescription(
     ] = None
     source_interval: Annotated[
         Annotated[int, Meta(ge=1, le=MAX_PERIOD_S)] | None,
-        _describe("Seconds that one reading covers; default the spacing of the rows."),
+        _describe("Seconds that a row covers; default a file's spacing, or a post's interval."),
+    ] = None
+    max_delay: Annotated[
+        Annotated[int, Meta(ge=0, le=MAX_DECLARED_DELAY_S)] | None,
+        _describe("Most seconds from the end of a row to its arrival, for a repeated local hour."),
     ] = None
     end_column: Annotated[str | None, _describe("Column with the end of each row's period.")] = None
     period_column: Annotated[
@@ -204,6 +209,12 @@ def save_description(
 
 def split_list(text: str | None) -> list[str]:
     return [item.strip() for item in text.split(",")] if text else []
+
+
+def find_options(message: str) -> list[str]:
+    """Return the fields that `message` names by `format_option`."""
+    names = dict.fromkeys(re.findall(r"\(query parameter (\w+)\)", message))
+    return [name for name in names if name in SourceDescription.__struct_fields__]
 
 
 def format_option(name: str, value: str = "") -> str:

@@ -81,10 +81,8 @@ class TimeParser:
         self.zone, self._evidence, self._max_cached_count = zone, evidence, max_cached_count
         self.is_end_time = self.has_ranges = self.has_offsets = False
         self.clock_seconds: set[int] = set()  # the times of day that have occurred
-        # The instants at which a skipped hour and the first pass of a repeated hour begin.
+        # The instants at which a skipped hour begins.
         self.skipped_hour_starts: set[int] = set()
-        self.repeated_hour_starts: set[int] = set()
-        self.repeated_hour_ends: set[int] = set()  # of the second pass
         self.has_local_times = False  # some time has no UTC offset and no zone cell
         self._indexes, self._times = TextIndex(), array("q")
         self._get_day = lru_cache(MAX_CACHED_PARTS)(self._parse_day)
@@ -184,10 +182,6 @@ class TimeParser:
         result = Time(min(item.first for item in valid), max(item.second for item in valid))
         if len(valid) == 1 and result.first == result.second:
             self.skipped_hour_starts.add(result.first)
-        elif before.first == before.second < time.second:
-            self.repeated_hour_starts.add(result.first)
-        elif before.first < time.first == time.second:
-            self.repeated_hour_ends.add(result.second)
         return result
 
     def _localize_time(self, local_s: int, zone: tzinfo) -> Time:

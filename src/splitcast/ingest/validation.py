@@ -10,7 +10,6 @@ from numpy.typing import NDArray
 from splitcast.errors import InputError
 from splitcast.history.time_grid import HOUR_S
 from splitcast.ingest.labels import get_flow_denominator
-from splitcast.ingest.periods import Periods
 from splitcast.ingest.sample_set import SampleSet
 from splitcast.ingest.samples import ERROR_CODES, Samples, has_value
 from splitcast.ingest.source import format_option
@@ -62,7 +61,7 @@ def align_samples(samples: Samples, sample_set: SampleSet, interval_s: int) -> S
     return sample_set.reject_future(samples, last_starts, "the {period} s from {time} reach into")
 
 
-def infer_occupancy_unit(sample_set: SampleSet, periods: Periods) -> None:
+def infer_occupancy_unit(sample_set: SampleSet, period_s: int) -> None:
     """A request is never refused, since it has other readings."""
     context, (low_count, count) = sample_set.context, sample_set.occupancy_counts
     is_stated = context.description.occupancy_unit or "occupancy" in sample_set.facts.units
@@ -78,7 +77,7 @@ def infer_occupancy_unit(sample_set: SampleSet, periods: Periods) -> None:
         speed_unit = sample_set.facts.units.get("speed") or context.description.speed_unit
         speed_unit = speed_unit or context.stored_units.get("speed", "km/h")
         windows = sample_set.iterate_windows()
-        unit = infer_small_occupancy_unit(windows, periods, denominator_s, speed_unit)
+        unit = infer_small_occupancy_unit(windows, period_s, denominator_s, speed_unit)
         cause = "the occupancies are percentages, or fractions in standing traffic"
     if unit is None and not context.max_cell_count:
         raise InputError(f"{context.source}: {cause}; set {format_option('occupancy_unit')}")
@@ -96,7 +95,7 @@ def infer_occupancy_unit(sample_set: SampleSet, periods: Periods) -> None:
 
 def infer_small_occupancy_unit(
     windows: Iterable[Samples],
-    periods: Periods,
+    period_s: int,
     denominator_s: int | None = None,
     speed_unit: str = "km/h",
 ) -> str | None:
@@ -110,7 +109,9 @@ def infer_small_occupancy_unit(
         flows, speeds, occupancies = samples["flow"], samples["speed"], samples["occupancy"]
         if speed_unit == "m/s":
             speeds = speeds.clip(0, MAXIMUM_VALUES["speed"]) * UNIT_FACTORS[speed_unit]
-        periods_s = denominator_s or periods.get_periods(samples)
+        periods_s = denominator_s or np.where(
+            samples["period_s"] > 0, samples["period_s"], period_s
+        )
         has_vehicles = (flows > 0) & (occupancies > 0) & (samples["period_s"] >= 0)
         max_passages_s = np.where(
             (speeds > MIN_HIGHWAY_SPEED) & (speeds <= MAXIMUM_VALUES["speed"]),

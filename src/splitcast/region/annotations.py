@@ -17,7 +17,7 @@ ANNOTATIONS_FILE = "annotations.toml"
 ANNOTATIONS_VERSION = 1
 MAX_ANNOTATIONS = 1000
 
-Kind = Literal["confirmed_level", "closure", "event"]
+Kind = Literal["confirmed_level", "closure", "event", "unknown_period"]
 Time = Annotated[datetime, Meta(tz=True)]
 
 
@@ -26,7 +26,7 @@ class Annotation(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_u
     kind: Annotated[Kind, Meta(description="What the operator has declared")]
     detectors: Annotated[tuple[str, ...], Meta(description="The detectors that it applies to")]
     start: Annotated[Time, Meta(description="The start of the period or of the new level")]
-    end: Annotated[Time | None, Meta(description="The end of a closure or an event")] = None
+    end: Annotated[Time | None, Meta(description="The end of the period, if it has one")] = None
     note: Annotated[str, Meta(description="Free text")] = ""
 
 

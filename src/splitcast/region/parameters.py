@@ -8,7 +8,12 @@ from typing import Any
 from msgspec.structs import asdict, replace
 
 from splitcast.errors import InputError
-from splitcast.region.manifest import UNSPECIFIED_UNIT, RegionParameters, get_default_history_days
+from splitcast.region.manifest import (
+    UNITS,
+    UNSPECIFIED_UNIT,
+    RegionParameters,
+    get_default_history_days,
+)
 from splitcast.region.manifest_file import validate_parameters
 
 FIRST_HOLIDAY_YEAR = 2000  # recorded readings may be replayed
@@ -38,10 +43,11 @@ def restore_fixed_parameters(
 
 def create_parameters(**fields: Any) -> RegionParameters:
     """Return validated parameters with a new region_id. A field that is None takes its default."""
+    defaults: dict[str, Any] = {"speed_unit": UNITS["speed"][0]}
     parameters = RegionParameters(
         region_id=secrets.token_hex(8),
         created_at=int(time.time()),
-        **{name: value for name, value in fields.items() if value is not None},
+        **defaults | {name: value for name, value in fields.items() if value is not None},
     )
     if fields.get("history_days") is None:
         history_days = get_default_history_days(parameters.interval_s)

@@ -70,16 +70,18 @@ class HistoryLoader:
             self._lock.release()
 
     def rebuild_if_outdated(self) -> None:
-        """Rebuild the history if it holds readings that were removed, or lie in the future.
+        """Rebuild the history if it holds readings that were removed or excluded, or lie ahead.
 
         Its profiles and screening then equal those of a restarted site. Posts are not delayed.
         """
         has_future_reading = (self.history.latest_timestamp or 0) >= get_loadable_end()
-        if self._store.get_rewrite_version() != self._rewrite_version or has_future_reading:
+        is_rewritten = self._store.get_rewrite_version() != self._rewrite_version
+        if is_rewritten or has_future_reading or self.history.needs_reload:
             self.rebuild_history()
 
     def rebuild_history(self) -> None:
         rebuilt = HistoryLoader(self._store, self._create_history)
+        rebuilt.history.set_annotations(self.history.annotations)
         rebuilt.load_changes()
         with self._lock:
             rebuilt.load_changes()

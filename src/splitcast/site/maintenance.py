@@ -67,6 +67,7 @@ class Maintenance:
     def _run_pass(self) -> None:
         backend, runtime = self._backend, self._runtime
         runtime.load_readings()
+        backend.screening.apply_annotations()  # which may exclude readings
         runtime.loader.rebuild_if_outdated()
         backend.screening.observe_history(backend.get_origin())
         self._monitor.observe_disk()

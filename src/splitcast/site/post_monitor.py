@@ -28,7 +28,8 @@ class PostMonitor:
         self._last_rejection: tuple[float, Problem] | None = None  # with its monotonic time
         self._last_overwrite: tuple[float, Problem] | None = None
         self._last_failure: tuple[float, Problem] | None = None  # until rows are stored again
-        self._last_acceptance_time = -float("inf")
+        self._option_times: dict[str, float] = {}  # when a post last needed each
+        self._unconverted_speed_time = self._last_acceptance_time = -float("inf")
 
     def count_rows(
         self, accepted_count: int, rejection_counts: Mapping[str, int], unknown_ids: list[str]
@@ -46,6 +47,12 @@ class PostMonitor:
                 listed = ", ".join(map(repr, unknown_ids[:MAX_LISTED_IDS]))
                 message += f"; the unknown detector ids include {listed}"
             self._last_rejection = now, Problem("rows_rejected", "info", message, remedy)
+
+    def report_required_options(self, options: list[str]) -> None:
+        self._option_times = self._option_times | dict.fromkeys(options, time.monotonic())
+
+    def report_unconverted_speeds(self) -> None:
+        self._unconverted_speed_time = time.monotonic()
 
     def count_overwrites(self, result: OperationResult) -> None:
         if result.overwritten:
@@ -79,6 +86,23 @@ class PostMonitor:
         for report in (self._last_overwrite, self._last_failure):
             if report and report[0] > since:
                 yield report[1]
+        if options := [name for name, last in self._option_times.items() if last > since]:
+            yield Problem(
+                "option_required",
+                "warning",
+                "a recent POST was refused or lost rows, because it leaves open what one of these "
+                f"options states: {', '.join(options)}",
+                "add the option to the feed's query, or to its source with `splitcast site "
+                "source`; the reply to the POST and `splitcast site check-feeds` explain it",
+            )
+        if self._unconverted_speed_time > since:
+            yield Problem(
+                "speed_unit_required",
+                "warning",
+                "the speeds of a recent POST were ignored: they state a unit, and the region's "
+                "speed_unit is unspecified",
+                "set speed_unit in this site's region.toml to the unit of the stored speeds",
+            )
         if (rejection := self._last_rejection) and rejection[0] > since:
             is_refused = self._last_acceptance_time < since
             yield replace(rejection[1], severity="warning" if is_refused else "info")

@@ -12,6 +12,7 @@ from splitcast.ingest.timestamps import format_timestamp
 from splitcast.problems import Problem
 from splitcast.region.annotations import ANNOTATIONS_FILE, Annotation, read_annotations
 from splitcast.region.documents import get_document_directory
+from splitcast.site.period_guard import list_period_problems
 from splitcast.site.screening_file import ScreeningFile
 
 
@@ -25,7 +26,7 @@ class ScreeningMonitor:
         self._saved_annotations: object = None
         self._annotation_error: str | None = None
         self._annotation_faults: list[str] = []
-        self._report = ScreeningReport({}, {}, None, None)
+        self._report = ScreeningReport({}, {}, None)
         self._lock = threading.Lock()
 
     def apply_annotations(self) -> None:
@@ -75,15 +76,7 @@ class ScreeningMonitor:
             last_time = format_timestamp(report.last_wrong_scale_time)
             message = f"the whole site's readings were in a wrong unit until {last_time}"
             yield Problem("wrong_scale", "info", message, "send that period again, if you can")
-        if report.reading_period_s is not None:
-            interval_s = self._get_history().parameters.interval_s
-            yield Problem(
-                "wrong_period",
-                "warning",
-                f"readings arrive for one interval in every {report.reading_period_s} s, but are "
-                f"stored as covering {interval_s} s",
-                f"if they are totals, declare source_interval={report.reading_period_s}",
-            )
+        yield from list_period_problems(self._get_history())
         if counts := [f"{n:,} as {cause}" for cause, n in report.masked_counts.items() if n]:
             message = f"readings of the last 24 hours are masked: {', '.join(counts)}"
             yield Problem("readings_masked", "info", message, "the dashboard marks their spans")
@@ -98,7 +91,7 @@ class ScreeningMonitor:
 def _list_faults(annotations: Sequence[Annotation], history: History, origin: int) -> Iterator[str]:
     """Describe the closures and events that cannot apply, as an edited file may have."""
     for item in annotations:
-        if item.kind == "confirmed_level":
+        if item.kind not in ("closure", "event"):
             continue
         if item.end is None or item.end <= item.start:
             yield f"the {item.kind} {item.id!r:.100} is not applied: it has no end after its start"

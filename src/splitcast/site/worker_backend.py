@@ -1,23 +1,28 @@
 """The worker's side of the API: forwarded requests, and all of its changes of the readings."""
 
+import logging
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
 from concurrent import futures
 from contextlib import nullcontext
 from contextvars import ContextVar
+from functools import partial
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from splitcast.api.request_parser import Request
 from splitcast.api.worker_endpoints import answer_worker_request
+from splitcast.errors import SplitcastError
 from splitcast.history.history import History
-from splitcast.ingest.recent_rows import RecentRows
+from splitcast.ingest.report import ParsedReadings
+from splitcast.region.annotations import ANNOTATIONS_FILE
 from splitcast.region.readings import ReadingBlock, ReadingParts, resolve_aliases
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.region.site_files import lock_site_files, transform_file
 from splitcast.site.channel import Channel
+from splitcast.site.period_guard import PeriodGuard
 from splitcast.site.post_monitor import PostMonitor
 from splitcast.site.runtime import SiteRuntime
 from splitcast.site.screening_file import ScreeningFile
@@ -39,6 +44,8 @@ FILE_LOCK_TIMEOUT_S = 2  # later posts wait meanwhile
 # Of this thread's request, until its first write. Its other writes have the stamp of that one.
 _JOB_ID = ContextVar("job_id", default=0)
 
+logger = logging.getLogger(__name__)
+
 
 class WorkerBackend:
     """A `SiteBackend`."""
@@ -54,7 +61,8 @@ class WorkerBackend:
         self._channel, self._runtime, self._readings = channel, runtime, readings
         self.training: Training | None = None
         self.write_lock = threading.Lock()  # no local write is in progress when replication starts
-        self.recent_rows = RecentRows()
+        update_annotations = partial(self.update_file, ANNOTATIONS_FILE)
+        self._period_guard = PeriodGuard(self.get_history, self.read_blocks, update_annotations)
         self.switch_interval = SwitchInterval()
         screening_file = ScreeningFile(configuration.state_directory, readings)
         self.screening = ScreeningMonitor(configuration.directory, screening_file, self.get_history)
@@ -95,6 +103,22 @@ class WorkerBackend:
 
     def preview_operation(self, operation: Operation) -> OperationResult:
         return self._readings.preview_operation(self._add_aliases(operation))
+
+    def observe_post(self, readings: ParsedReadings) -> None:
+        options = readings.list_required_options()
+        if readings.has_unconverted_speeds:
+            self._channel.send_notification(PostMonitor.report_unconverted_speeds)
+        try:
+            rows, detector_ids = readings.posted_rows, readings.expected_detectors
+            self._period_guard.observe_post(rows, detector_ids, time.time())
+        except (SplitcastError, OSError) as error:  # the next post repeats it
+            logger.warning("unknown period not recorded", extra={"cause": str(error)})
+            options.append("source_interval")
+        if options:
+            self.report_required_options(options)
+
+    def report_required_options(self, options: list[str]) -> None:
+        self._channel.send_notification(PostMonitor.report_required_options, options)
 
     def count_posted_rows(
         self, accepted_count: int, rejection_counts: Mapping[str, int], unknown_ids: list[str]

@@ -122,7 +122,8 @@ export class AnnotationEditor {
   render() {
     const { annotations, formatter } = this.#view;
     const now = this.#getPresentTime();
-    const getRank = ({ start, end }) => (end === null ? 2 : end <= now ? 3 : +(start > now));
+    const getRank = ({ kind, start, end }) =>
+      kind === "confirmed_level" ? 2 : end !== null && end <= now ? 3 : +(start > now);
     const items = annotations
       .toSorted((first, second) => getRank(first) - getRank(second))
       .map((annotation) => {

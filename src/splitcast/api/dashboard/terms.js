@@ -111,6 +111,11 @@ export const ANNOTATION_KINDS = {
     effect:
       "The readings are right, and are normal from now on. Leave the start empty to begin where they changed.",
   },
+  unknown_period: {
+    label: "Unknown period",
+    effect:
+      "The feed's spacing contradicts the interval, and it states no period. Forecasts do not use these readings.",
+  },
 };
 
 const SUSPECT_CAUSES = {
