@@ -296,16 +296,11 @@ def test_import_stops_if_the_ids_are_qualified_before_its_consent(site, tmp_path
     assert invoke_command("changes", site).count("import:") == 1
 
 
-@pytest.mark.parametrize("is_empty", [False, True])
-def test_generated_history_converts_no_store_of_a_running_earlier_release(
-    tmp_path, monkeypatch, is_empty
-):
-    monkeypatch.setattr("splitcast.storage.writer_process.START_TIMEOUT_S", 0.1)
+def test_generated_history_converts_no_store_of_a_running_earlier_release(tmp_path):
     site = next((create_region(tmp_path / "region") / "sites").iterdir())
     shutil.rmtree(site / "state/readings", ignore_errors=True)
     with closing(ReadingStore(site / "state", 60)) as store, store.open_records(False) as records:
-        if not is_empty:
-            records.transaction.put(b"m", add_checksum(msgpack.encode(Metadata(2, 60, version=0))))
+        records.transaction.put(b"m", add_checksum(msgpack.encode(Metadata(2, 60, version=0))))
     with lock_site_directory(site), pytest.raises(InputError, match="earlier release"):
         generate_site_history(site)
 

@@ -1,22 +1,36 @@
-"""No command hides a loss of readings, even if it is interrupted."""
+"""Only a dismissal ends a loss report, and no command hides a loss, even if it is interrupted."""
 
+import random
 import shutil
 import time
 from contextlib import closing, contextmanager
-from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from splitcast.engine.recovery import LostSpan
 from splitcast.errors import InputError
+from splitcast.ingest.timestamps import format_timestamp
 from splitcast.site.loss_monitor import LossMonitor
-from splitcast.storage.changes import plan_post
 from splitcast.storage.checkpoints import CheckpointStore
+from splitcast.storage.commit_marker import open_version_marker
+from splitcast.storage.loss_report import LOSS_FILE
 from splitcast.storage.readings import ReadingStore
 from tests.cli.test_changes import invoke_command
 from tests.compatibility.test_reading_store import open_fixture
 from tests.storage.test_backup import corrupt_flow, write_flow
+from tests.storage.test_checkpoints import build_step
 from tests.support.readings import START, create_block, create_sites
+
+
+@pytest.fixture(autouse=True)
+def reboot_machine(tmp_path, monkeypatch):
+    def clear_memory():
+        shutil.rmtree(tmp_path / "memory", ignore_errors=True), (tmp_path / "memory").mkdir()
+
+    monkeypatch.setattr("splitcast.storage.commit_marker.WITNESS_DIRECTORY", tmp_path / "memory")
+    clear_memory()
+    return clear_memory
 
 
 @pytest.fixture
@@ -86,42 +100,6 @@ def test_rollback_of_an_import_is_reported(site, tmp_path):
         assert monitor.loss
 
 
-def test_loss_remains_until_each_detector_is_sent_again(site, monkeypatch):
-    monkeypatch.setattr(time, "time", lambda: START + 7200)
-    with open_monitor(site) as (monitor, store):
-        store.write_block(create_block([1], "b", flow=1), imported=False)
-        monitor.check_stores(LostSpan(START + 120, START + 7200, 1))
-        for detector_id in "ab":
-            assert monitor.loss
-            store.write_block(create_block(range(2, 120), detector_id, flow=1), imported=False)
-            monitor.check_stores(None)
-        assert not monitor.loss
-
-
-@pytest.mark.parametrize("is_total", [False, True])
-def test_backlog_of_the_feed_ends_no_loss_of_history(site, tmp_path, monkeypatch, is_total):
-    monkeypatch.setattr(
-        "splitcast.site.loss_monitor.time", SimpleNamespace(time=lambda: START + 600)
-    )
-    with open_monitor(site) as (monitor, _):
-        assert not monitor.loss
-    shutil.copytree(site / "state/readings", tmp_path / "old")
-    (path := tmp_path / "a.csv").write_text("timestamp,detector_id,flow\n2024-03-01T08:00Z,a,1\n")
-    if not is_total:
-        invoke_command("import", site, path)
-    shutil.rmtree(site / "state/readings")
-    if not is_total:
-        (tmp_path / "old").rename(site / "state/readings")
-    with open_monitor(site) as (monitor, _):
-        assert monitor.loss
-    if is_total:
-        invoke_command("import", site, path)
-    with open_monitor(site) as (monitor, store):
-        store.write_block(create_block(range(-1500, 10), flow=5), imported=False)
-        monitor.check_stores(None)
-        assert monitor.loss
-
-
 def test_import_before_the_first_start_hides_no_total_loss(site, tmp_path):
     with open_monitor(site) as (monitor, _):
         assert not monitor.loss
@@ -132,27 +110,6 @@ def test_import_before_the_first_start_hides_no_total_loss(site, tmp_path):
     invoke_command("import", site, path)
     with open_monitor(site) as (monitor, _):
         assert monitor.loss and monitor.loss.first_missing is None
-
-
-def test_later_import_and_backlog_end_no_loss_of_history(site, tmp_path, monkeypatch):
-    def import_days(*days):
-        rows = [f"2024-03-0{day}T08:0{minute}Z,a,1" for day in days for minute in (0, 1)]
-        (path := tmp_path / "a.csv").write_text("\n".join(["timestamp,detector_id,flow", *rows]))
-        invoke_command("import", site, path)
-
-    monkeypatch.setattr(
-        "splitcast.site.loss_monitor.time", SimpleNamespace(time=lambda: START + 600)
-    )
-    shutil.copytree(site / "state/readings", tmp_path / "old")
-    with open_monitor(site):
-        pass
-    import_days(1)
-    shutil.rmtree(site / "state/readings"), (tmp_path / "old").rename(site / "state/readings")
-    import_days(3, 5)
-    with open_monitor(site) as (monitor, store):
-        store.write_block(create_block(range(10), flow=5), imported=False)
-        monitor.check_stores(None)
-        assert monitor.loss
 
 
 def lose_later_post(site, tmp_path, restore_count):
@@ -178,21 +135,10 @@ def test_second_restore_before_the_start_hides_no_loss(site, tmp_path):
 
 
 @pytest.mark.parametrize("restore_count", [0, 1])
-def test_feed_ends_no_loss_that_an_import_has_followed(site, tmp_path, monkeypatch, restore_count):
-    clock = SimpleNamespace(time=lambda: START + 60_600)
-    monkeypatch.setattr("splitcast.site.loss_monitor.time", clock)
-    lose_later_post(site, tmp_path, restore_count), import_recent_reading(site, tmp_path)
-    with open_monitor(site) as (monitor, store):
-        store.write_block(create_block(range(1000, 1010), flow=1), imported=False)
-        monitor.check_stores(None)
-        assert monitor.loss
-
-
-@pytest.mark.parametrize("restore_count", [0, 1])
 def test_reported_period_precedes_an_import_before_the_start(site, tmp_path, restore_count):
     lose_later_post(site, tmp_path, restore_count), import_recent_reading(site, tmp_path)
     with open_monitor(site) as (monitor, _):
-        assert monitor.loss.start == monitor.loss.first_missing == START + 120
+        assert monitor.loss.start <= START + 60 and monitor.loss.first_missing == START + 120
 
 
 def test_rollback_to_a_store_of_format_2_is_reported(site, tmp_path):
@@ -212,45 +158,119 @@ def test_corrupt_chunk_before_an_import_prevents_no_report(site, tmp_path):
     lose_later_post(site, tmp_path, restore_count=0), import_recent_reading(site, tmp_path)
     corrupt_flow(site, 123.456)
     with open_monitor(site) as (monitor, _):
-        assert monitor.loss.includes_command
+        assert monitor.loss
 
 
-def test_loss_that_only_a_neighbor_shows_needs_the_readings_before_an_import(site, tmp_path):
-    import_recent_reading(site, tmp_path)
-    with open_monitor(site) as (monitor, store):
-        monitor.check_stores(LostSpan(START + 120, START + 60_600, 1))
-        for minutes in (range(1000, 1010), range(2, 1000)):
-            assert monitor.loss
-            store.write_block(create_block(minutes, flow=1), imported=False)
-            monitor.check_stores(None)
-        assert not monitor.loss
+def run_site(site, stop_time, minutes=(), detector_ids="a"):
+    """Start, confirm the readings of `minutes`, and save a last step. Return the problems."""
+    with open_monitor(site) as (monitor, store), closing(open_version_marker(site)) as marker:
+        if minutes:
+            store.write_block(create_block(minutes, detector_ids, flow=1), imported=False)
+            marker.write_id(store.get_version())
+        monitor.check_stores(None)
+        problems = {problem.code: problem for problem in monitor.list_problems(True)}
+    with closing(CheckpointStore(site / "state")) as checkpoints:
+        step = build_step(1)
+        checkpoints.save(replace(step, checkpoint=replace(step.checkpoint, wall_time=stop_time)))
+    return problems
+
+
+def lose_post(site, tmp_path, path, minutes=(2,), detector_ids="a"):
+    run_site(site, START + 130)
+    shutil.copytree(path, tmp_path / "old")
+    run_site(site, START + 7200, minutes, detector_ids)
+    shutil.rmtree(path), (tmp_path / "old").rename(path)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_only_a_dismissal_ends_a_report(site, tmp_path, reboot_machine, seed):
+    generator, now = random.Random(seed), int(time.time())
+    if seed % 4 == 3:  # only a neighbor shows it
+        with open_monitor(site) as (monitor, _):
+            monitor.check_stores(LostSpan(START + 120, START + 7200, 1))
+    else:
+        lose_post(site, tmp_path, site / ("state", "state/readings", "")[seed % 4])
+    actions = (
+        lambda: run_site(site, now, range(generator.randint(-1500, 2), 200), "ab"),
+        lambda: run_site(site, now, range((now - START) // 60 - 20, (now - START) // 60)),
+        lambda: import_recent_reading(site, tmp_path),
+        reboot_machine,
+    )
+    for action in [actions[seed % 3], *generator.choices(actions, k=5)]:
+        action()
+        assert "dismiss-loss" in run_site(site, time.time())["readings_lost"].remedy
+    assert "Dismissed readings_lost" in invoke_command("dismiss-loss", site)
+    assert not run_site(site, time.time())
+    assert "no lost readings" in invoke_command("dismiss-loss", site)
+
+
+@pytest.mark.parametrize("name", ["state", "state/readings", ""])
+@pytest.mark.parametrize("minute", [0, -5000])
+def test_report_asks_for_a_lost_post_of_late_readings(site, tmp_path, name, minute):
+    lose_post(site, tmp_path, site / name, [minute], "b")
+    remedy = run_site(site, time.time())["readings_lost"].remedy
+    assert f"every import and post since {format_timestamp(START + 60)}" in remedy
+
+
+def test_start_that_cannot_exclude_a_rollback_reports_the_span(site, tmp_path, reboot_machine):
+    lose_post(site, tmp_path, site)
+    for _ in range(2):
+        reboot_machine()
+        problem = run_site(site, time.time(), [3, 4])["readings_unverified"]
+        assert format_timestamp(START + 130) in problem.message
+        assert format_timestamp(START + 120) in problem.remedy
+    assert "Dismissed readings_unverified" in invoke_command("dismiss-loss", site)
+    assert not run_site(site, time.time())
+
+
+def test_new_site_and_a_restart_on_the_same_boot_report_nothing(site):
+    assert not run_site(site, START + 130, [2])
+    assert not run_site(site, START + 130)
+
+
+def test_reboot_within_one_interval_reports_nothing(site, reboot_machine):
+    run_site(site, time.time() - 5), reboot_machine()
+    assert not run_site(site, time.time())
+
+
+@pytest.mark.parametrize(("lag_s", "is_verified"), [(0, True), (3, True), (3600, False)])
+def test_neighbor_that_saw_the_last_step_verifies_a_stop(site, reboot_machine, lag_s, is_verified):
+    run_site(site, START + 7200), reboot_machine()
+    with open_monitor(site) as (monitor, _):
+        assert monitor.gap and not monitor.list_problems(has_listened=False)
+        monitor.check_stores(None, last_seen_time=START + 7200 - lag_s)
+        assert (not monitor.list_problems(has_listened=True)) == is_verified
+    assert (not run_site(site, time.time())) == is_verified
+
+
+def test_new_site_at_the_path_of_an_earlier_one_reports_nothing(site, tmp_path):
+    run_site(site, START + 130, [2]), shutil.rmtree(site.parents[1])
+    assert create_sites(tmp_path) / "north" == site
+    assert not run_site(site, START + 130)
+
+
+def test_restore_that_repairs_a_rollback_reports_nothing(site, tmp_path):
+    shutil.copytree(site / "state", tmp_path / "old")
+    for minute in range(2, 12):
+        run_site(site, time.time(), [minute])
+    invoke_command("backup", site, tmp_path / "new.zip")
+    shutil.rmtree(site / "state"), (tmp_path / "old").rename(site / "state")
+    invoke_command("restore", site, tmp_path / "new.zip")
+    assert not run_site(site, time.time())
+
+
+def test_unwritable_marker_is_a_problem_until_it_can_be_written(site):
+    (site / "marker").touch()  # root can write to a read-only directory
+    with open_monitor(site) as (monitor, _):
+        assert [problem.code for problem in monitor.list_problems(True)] == ["marker_unwritable"]
+        (site / "marker").unlink()
+        monitor.check_stores(None)
+        assert not monitor.list_problems(True) and (site / "marker/readings.mdb").exists()
 
 
 @pytest.mark.parametrize(
-    ("minutes", "flow", "is_backfill"),
-    [
-        (range(60, 200), 1, False),  # a backlog
-        (range(70), 1, False),  # a growing file
-        ([44], 2, False),
-        ([43], 2, True),
-        ([-5000, 60], 1, True),
-    ],
+    "content", [b'{"start":1,"end":2,"first_missing":60,"includes_command":true}', b"{", b""]
 )
-def test_backfill_is_a_post_that_changes_an_old_reading(tmp_path, minutes, flow, is_backfill):
-    with closing(ReadingStore(tmp_path, 60)) as store:
-        store.write_block(create_block(range(60), flow=1), imported=False)
-        store.apply_operation(plan_post(create_block(minutes, flow=flow)))
-        assert store.was_backfill == is_backfill
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SK11: no marker has its time")
-def test_reported_period_includes_a_reading_that_was_slightly_late(site, tmp_path):
-    shutil.copytree(site / "state", tmp_path / "old")
-    with open_monitor(site) as (_, store):
-        store.write_block(create_block([0], "b", flow=1), imported=False)
-        is_marked = store.was_backfill
-    with open_monitor(site):
-        pass
-    shutil.rmtree(site / "state"), (tmp_path / "old").rename(site / "state")
-    with open_monitor(site) as (monitor, _):
-        assert is_marked or monitor.loss.start <= START
+def test_damaged_report_and_one_of_an_earlier_release_stay_reported(site, content):
+    (site / "state" / LOSS_FILE).write_bytes(content)
+    assert "readings_lost" in run_site(site, time.time())

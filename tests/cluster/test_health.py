@@ -12,14 +12,20 @@ MANIFEST = Manifest(
     sites={"a": SiteEntry(detectors=("x", "y"), neighbors=())},
     links=(Link("x", "y", 5.0),),
 )
-RELEASED_DIGESTS = {"0.4.0": "194383568ad85df4", "0.5.0": "a320674f1ce9138b"}  # of MANIFEST
+STATUS = {
+    "site_id": "a",
+    "serving": True,
+    "mode": "local_only",
+    "step": 1,
+    "neighbors": {},
+    "problems": [],
+    "manifest_revision": 0,
+    "manifest_digest": "a320674f1ce9138b",  # of MANIFEST, as sites since release 0.5.0 report it
+}
 
 
-@pytest.mark.parametrize("release", RELEASED_DIGESTS)
-def test_a_site_of_an_earlier_release_must_join_only_a_changed_manifest(release, monkeypatch):
-    status = {"site_id": "a", "serving": True, "mode": "local_only", "step": 1, "neighbors": {}}
-    status["manifest_digest"] = RELEASED_DIGESTS[release]
-    monkeypatch.setattr(health, "send_request", lambda *_: json.dumps(status))
+def test_a_site_must_join_only_a_changed_manifest(monkeypatch):
+    monkeypatch.setattr(health, "send_request", lambda *_: json.dumps(STATUS))
     endpoints = [health.StatusEndpoint("a", "http://127.0.0.1", "token")]
     manifests = [
         MANIFEST,
@@ -36,9 +42,8 @@ def test_a_problem_of_any_replica_degrades_its_site(faulty_index, monkeypatch):
     urls = [f"http://127.0.0.1:{port}" for port in (1, 2, 3)]
 
     def send_request(url, *_):
-        status = {"site_id": "a", "serving": True, "mode": "local_only", "step": 1, "neighbors": {}}
         problems = ["shared", *["own"] * (url == urls[faulty_index])]
-        return json.dumps(status | {"problems": problems})
+        return json.dumps(STATUS | {"problems": problems})
 
     monkeypatch.setattr(health, "send_request", send_request)
     endpoints = [health.StatusEndpoint("a", url, "token") for url in urls]

@@ -1,6 +1,5 @@
 """Writes that began with release 0.5.0. create_store_fixture.py describes the store."""
 
-import os
 import shutil
 import tarfile
 from contextlib import closing
@@ -14,8 +13,9 @@ from splitcast.storage import posts
 from splitcast.storage.backup import create_backup, restore_backup
 from splitcast.storage.changes import ChangePlanner, plan_post, run_operations
 from splitcast.storage.commit_marker import open_version_marker
-from splitcast.storage.lock import announce_release, lock_site_directory
+from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
+from splitcast.storage.store_format import convert_format
 from splitcast.storage.writer_process import WriterProcess
 from tests.support.readings import START, create_block, create_flows, create_sites, get_cells
 from tests.support.restore import restore_and_compare
@@ -214,9 +214,8 @@ def test_command_does_not_convert_the_store_of_a_running_earlier_release(site):
             with closing(open_version_marker(site)) as marker:  # as after an earlier upgrade
                 marker.path.parent.mkdir(exist_ok=True)
                 marker.write_id(store.get_version())
-        descriptor = announce_release(site / "state")
+        convert_format(store)  # as a site of this release does at its start
         assert writer.apply_operation(operation).added == 1
-        os.close(descriptor)
 
 
 def test_backup_without_undo_history_reports_its_correction_of_an_older_copy(site):

@@ -14,9 +14,11 @@ from splitcast.engine.checkpoint import Provenance
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.region.site_files import lock_site_files
 from splitcast.storage.checkpoints import CheckpointStore
+from splitcast.storage.commit_marker import open_version_marker
 from splitcast.storage.lock import is_site_running
 from splitcast.storage.readings import ReadingStore
 from tests.support.cluster import (
+    create_region,
     create_two_site_region,
     list_problems,
     run_cluster,
@@ -137,7 +139,7 @@ def test_future_reading_and_rejected_interval_do_not_affect_the_feed(cluster, si
 
 
 @pytest.mark.parametrize("name", ["state", "state/readings", "empty disk"])
-def test_lost_readings_are_reported_until_they_are_sent_again(cluster, site, tmp_path, name):
+def test_lost_readings_are_reported_until_they_are_dismissed(cluster, site, tmp_path, name):
     latest = cluster.get_status("a")["latest_reading"]
     first_lost = latest - 540
     run_command("site", "delete", site, "--start", format_timestamp(first_lost), "--yes")
@@ -164,8 +166,9 @@ def test_lost_readings_are_reported_until_they_are_sent_again(cluster, site, tmp
         )
         start = latest - 86_400 if name == "empty disk" else first_lost
         post_flows(cluster, range(start, int(time.time()), 60), 20)
-        if name == "empty disk":
-            (site / "state/lost-readings.json").unlink()  # nothing shows the extent of this loss
+        time.sleep(3)  # the post wakes the worker's maintenance pass
+        assert get_problem(cluster, "readings_lost")
+        assert problem["message"] in run_command("site", "dismiss-loss", site).stdout
         wait_until(lambda: get_problem(cluster, "readings_lost") is None)
 
 
@@ -207,24 +210,6 @@ def test_site_without_a_neighbor_reports_a_rollback_of_its_last_post(cluster, si
             process.kill()
 
 
-def test_feed_ends_no_report_of_a_lost_post_of_old_readings(cluster, site, tmp_path):
-    first_lost = cluster.get_status("a")["latest_reading"] - 540
-    run_command("site", "delete", site, "--start", format_timestamp(first_lost), "--yes")
-    kill_site(cluster)
-    shutil.copytree(site / "state", tmp_path / "copy")
-    with start_command("site", "run", site):
-        wait_until(lambda: cluster.get_status("a"))
-        assert post_flows(cluster, [START], 20).get("accepted")
-    shutil.rmtree(site / "state")
-    shutil.copytree(tmp_path / "copy", site / "state")
-    with start_command("site", "run", site):
-        wait_until(lambda: get_problem(cluster, "readings_lost"))
-        assert post_flows(cluster, range(first_lost, int(time.time()), 60), 20).get("accepted")
-        time.sleep(3)  # the post wakes the pass that would end the report
-        problem = get_problem(cluster, "readings_lost")
-        assert problem and "earlier gaps" in problem["remedy"]
-
-
 def test_restore_does_not_hide_a_rollback_of_the_whole_directory(cluster, site, tmp_path):
     kill_site(cluster)
     run_command("site", "backup", site, tmp_path / "backup.zip")
@@ -258,9 +243,6 @@ def test_suspended_import_does_not_block_the_feed(cluster, site, tmp_path):
         assert process.wait(120) == 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="ST22: no evidence of the loss survives"
-)
 def test_site_without_a_neighbor_reports_a_rollback_of_its_directory(cluster, site, tmp_path):
     cluster.send_signal("b", signal.SIGKILL)
     kill_site(cluster)
@@ -272,6 +254,32 @@ def test_site_without_a_neighbor_reports_a_rollback_of_its_directory(cluster, si
     with start_command("site", "run", site):
         wait_until(lambda: cluster.get_forecast("a"))
         assert get_problem(cluster, "readings_lost")
+
+
+@pytest.mark.parametrize("has_neighbor", [False, True])
+def test_long_stop_and_a_reboot_are_reported_unless_a_neighbor_verifies_them(
+    tmp_path, has_neighbor
+):
+    (tmp_path / "detectors.csv").write_text("detector_id,site_id\na0,a\nb0,b\n")
+    (tmp_path / "links.csv").write_text("from_detector,to_detector\na0,b0\n")
+    region = create_region(tmp_path, "--topology", tmp_path, "--interval", 10)
+    with run_cluster(region, "--no-restart") as cluster:
+        cluster.wait_until_joint()
+        site = Path(cluster.sites["a"].directory)
+        kill_site(cluster)
+        if not has_neighbor:
+            cluster.send_signal("b", signal.SIGSTOP)
+        for marker in open_version_marker(site).markers[1:]:
+            marker.path.unlink()  # as a reboot does
+        time.sleep(11)
+        with start_command("site", "run", site):
+            wait_until(lambda: cluster.get_forecast("a"))
+            if not has_neighbor:
+                wait_until(lambda: get_problem(cluster, "readings_unverified"))
+                cluster.send_signal("b", signal.SIGCONT)
+                wait_until(lambda: get_problem(cluster, "readings_unverified") is None)
+            assert not get_problem(cluster, "readings_unverified")
+            assert not get_problem(cluster, "readings_lost")
 
 
 def test_loss_is_saved_before_the_first_step_erases_its_evidence(cluster, site):

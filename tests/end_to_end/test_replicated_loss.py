@@ -4,14 +4,14 @@ import shutil
 import signal
 from pathlib import Path
 
-from splitcast.site.loss_monitor import LOSS_FILE
+from splitcast.storage.loss_report import LOSS_FILE
 from tests.end_to_end.test_outdated_replicas import list_problem_codes, stop_replicas
-from tests.support.cluster import get_json, wait_until
+from tests.support.cluster import get_json, run_command, wait_until
 from tests.support.replicas import run_site, wait_for_roles
 from verification.signals import signal_site
 
 
-def test_loss_that_a_late_neighbor_shows_outlasts_the_trainer(tmp_path):
+def test_loss_that_a_late_neighbor_shows_outlasts_the_trainer_until_it_is_dismissed(tmp_path):
     def get_step():
         return get_json(site.replicas[0], "/v1/forecast").get("step", 0)
 
@@ -46,3 +46,11 @@ def test_loss_that_a_late_neighbor_shows_outlasts_the_trainer(tmp_path):
         site.kill_replicas(trainer)
         successor, _ = wait_for_roles(followers)
         wait_until(lambda: "readings_lost" in list_problem_codes(successor), 15)
+
+        [follower] = [replica for replica in followers if replica != successor]
+        assert "Dismissed" in run_command("site", "dismiss-loss", follower.directory).stdout
+        site.start_replicas(trainer)  # it has the file, and missed the dismissal
+        wait_until(lambda: not list_reporting_replicas())
+        wait_for_roles(site.replicas)
+        for replica in site.replicas:
+            wait_until(lambda replica=replica: "readings_lost" not in list_problem_codes(replica))

@@ -161,7 +161,6 @@ def test_writer_process_reports_a_failure_at_opening_without_a_traceback(tmp_pat
         closing(WriterProcess(store)) as writer,
         closing(CommitMarker(store.environment.directory)) as marker,
         lock_site_directory(tmp_path),
-        lock_site_directory(tmp_path / "state"),  # as `announce_release` does
     ):
         marker.write_id(9)
         with pytest.raises(CorruptStoreError, match="0 of 9 confirmed commits"):

@@ -97,6 +97,7 @@ SITE_COMMANDS = {
     "plan": "annotations:plan_period",
     "annotations": "annotations:list_annotations",
     "remove-annotation": "annotations:delete_annotation",
+    "dismiss-loss": "losses:dismiss_loss",
     "force-recovery": "run:force_recovery",
     "run": "run:run_site",
 }

@@ -4,6 +4,7 @@ import os
 import shlex
 import shutil
 import socket
+from contextlib import closing
 from functools import partial
 from pathlib import Path
 
@@ -34,7 +35,9 @@ from splitcast.site.replica.control import (
 )
 from splitcast.site.replica.editing import edit_site
 from splitcast.site.replica.link import CONNECT_TIMEOUT_S, open_replication_listener
-from splitcast.storage.lock import is_release_announced, is_site_running
+from splitcast.storage.lock import is_site_running
+from splitcast.storage.readings import ReadingStore
+from splitcast.storage.store_format import require_current_format
 
 MAX_LAG_ENTRY_COUNT = 4  # 2 s of steps
 
@@ -77,11 +80,9 @@ def add_replica(
         raise InputError(f"{host} cannot reach this site, whose peer_host is a loopback address")
     with lock_site_files(directory):
         if (settings := read_replica_settings(directory)) is None:
-            if not is_release_announced(configuration.state_directory):
-                raise InputError(
-                    f"nothing was changed, because the site in {directory} runs an earlier release "
-                    "or is still starting; repeat the command once it runs this release"
-                )
+            interval_s = configuration.manifest.parameters.interval_s
+            with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
+                require_current_format(store)
             first_host = configuration.manifest.sites[configuration.site_id].host
             port = first_port or base_port + 3
             _check_port(configuration.settings.peer_host, first_host, port)

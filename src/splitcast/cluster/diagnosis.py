@@ -33,7 +33,7 @@ from splitcast.region.site_configuration import (
 )
 from splitcast.site.feed_monitor import describe_future_readings
 from splitcast.site.history_loader import get_loadable_end
-from splitcast.site.loss_monitor import list_loss_problems, read_loss
+from splitcast.site.loss_monitor import read_loss_problems
 from splitcast.site.monitor import list_space_problems
 from splitcast.site.neighbor_problems import CAUSES, list_neighbor_problems
 from splitcast.storage.checkpoints import CheckpointStore
@@ -165,7 +165,7 @@ def _check_stores(configuration: SiteConfiguration, is_running: bool) -> Iterato
         yield Finding("state", True, "intact", detail)
     if not is_running:
         problems = list_space_problems(directory if directory.exists() else directory.parent)
-        problems += list_loss_problems(read_loss(directory))
+        problems += read_loss_problems(directory)
         if latest_timestamp >= get_loadable_end():
             problems.append(describe_future_readings(latest_timestamp))
         yield from map(_convert_problem, problems)

@@ -29,16 +29,16 @@ class _Neighbor(msgspec.Struct):
 
 
 class _Status(msgspec.Struct):
-    """The part of GET /v1/status that is used. A site of release 0.3.0 has no manifest fields."""
+    """The part of GET /v1/status that is used."""
 
     site_id: str
     serving: bool
     mode: str | None
     step: int
     neighbors: dict[str, _Neighbor]
-    problems: list[str] = []
-    manifest_revision: int | None = None
-    manifest_digest: str | None = None
+    problems: list[str]
+    manifest_revision: int
+    manifest_digest: str
 
 
 class SiteHealth(msgspec.Struct, kw_only=True):
@@ -121,7 +121,7 @@ def _apply_status(health: SiteHealth, status: _Status, excerpt: Manifest) -> Non
     health.mode, health.step = status.mode, status.step
     health.manifest_revision = status.manifest_revision
     health.fresh_neighbor_count = sum(item.state == "fresh" for item in status.neighbors.values())
-    if status.manifest_digest:
+    if status.manifest_digest:  # empty until the worker's first publication
         health.needs_join = not matches_manifest_digest(excerpt, status.manifest_digest)
     is_degraded = (
         health.problems or health.needs_join or health.fresh_neighbor_count < health.neighbor_count

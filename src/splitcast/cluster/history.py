@@ -20,7 +20,7 @@ from splitcast.storage.lock import is_site_running, lock_site_directory
 from splitcast.storage.mounts import require_mounted_state
 from splitcast.storage.operations import ImportReadings
 from splitcast.storage.readings import ReadingStore
-from splitcast.storage.writer_process import require_current_release
+from splitcast.storage.store_format import require_current_format
 
 
 def find_unknown_detectors(manifest: Manifest, block: ReadingBlock) -> list[str]:
@@ -70,7 +70,7 @@ def generate_site_history(site_directory: Path, end_time: int | None = None) -> 
                 store.write_block(block, imported=False)
             return
         if is_site_running(site_directory):
-            require_current_release(store, site_directory)
+            require_current_format(store)
         change_id, writer = create_change_id(), ReadingWriter(site_directory, store)
         for part in split_block(block, store.get_transaction_span_s(len(block.detector_ids))):
             operation = ImportReadings(

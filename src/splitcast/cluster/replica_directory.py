@@ -34,7 +34,6 @@ from splitcast.replication.election import GENERATION_SHIFT, compute_recovery_ep
 from splitcast.replication.log import Base, Log, StoreMark, VoteRecord, build_first_base
 from splitcast.replication.messages import Group, Member, Standing
 from splitcast.site.fencing import NOTICE_FILE, save_notice
-from splitcast.site.loss_monitor import LOSS_FILE, Loss
 from splitcast.site.replica.configuration_files import read_unedited_origins, write_origins
 from splitcast.site.replica.control import find_running_replicas, is_port_in_use, list_members
 from splitcast.site.replica.documents import list_shared_files
@@ -43,6 +42,7 @@ from splitcast.site.replica.repair import restore_intact_store
 from splitcast.site.replica.stores import StoreAccess
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.lock import lock_site_directory
+from splitcast.storage.loss_report import LOSS_FILE, Loss
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.replica_log import ReplicaLogStore
 

@@ -58,7 +58,8 @@ class Recovery:
         self.remembered_step = 0  # the highest that a neighbor remembers of this site
         self.remembered_record = PeerRecord()  # of this site, with the highest epoch
         self.lost_span: LostSpan | None = None
-        self.is_complete = False
+        self.last_seen_time = 0  # of the newest step of an earlier run that a neighbor has
+        self.has_listened = self.is_complete = False
         self.has_saved_step = False
 
     def continue_from(self, previous: "Recovery") -> None:
@@ -70,6 +71,7 @@ class Recovery:
         self._saved_step, self._saved_wall_time = previous._saved_step, previous._saved_wall_time
         self._saved_region_time = previous._saved_region_time
         self.justified_time = previous.justified_time
+        self.last_seen_time, self.has_listened = previous.last_seen_time, previous.has_listened
         self.is_complete, self.has_saved_step = previous.is_complete, previous.has_saved_step
 
     def shorten_listening(self, monotonic: float) -> None:
@@ -81,9 +83,11 @@ class Recovery:
 
     def compare_record(self, record: PeerRecord, incarnation: int) -> None:
         """A step is saved before it is sent, so a later step of another process was lost (P1)."""
+        if record.incarnation == incarnation:
+            return
+        self.last_seen_time = max(self.last_seen_time, record.wall)
         step_count = record.saved_step - self._saved_step
-        known_count = self.lost_span.step_count if self.lost_span else 0
-        if record.incarnation != incarnation and step_count > known_count:
+        if step_count > (self.lost_span.step_count if self.lost_span else 0):
             self.lost_span = LostSpan(int(self._saved_wall_time), record.wall, step_count)
 
     def adopt_step(self, step: int, monotonic: float) -> None:
@@ -110,6 +114,7 @@ class Recovery:
             self._deadline = max(self._deadline, now.monotonic + RESUMED_LISTEN_DURATION_S)
         if len(self._answered_ids) < neighbor_count and now.monotonic < self._deadline:
             return False
+        self.has_listened = True
         if self._awaits_serving_neighbor():
             return False
         start_time = justified_time = self.get_nominal_time(now)

@@ -3,7 +3,7 @@
 import hashlib
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct, json, to_builtins
+from msgspec import Meta, Struct, json
 from msgspec.structs import force_setattr, replace
 
 MANIFEST_VERSION = 1
@@ -86,15 +86,12 @@ def replace_speed_unit(manifest: Manifest, speed_unit: str) -> Manifest:
 
 
 def matches_manifest_digest(manifest: Manifest, digest: str) -> bool:
-    """Return whether a site of any release that reports `digest` has joined `manifest`."""
+    """Return whether a site that reports `digest` has joined `manifest`."""
     own_units = [unit for unit in UNITS["speed"] if unit != UNSPECIFIED_UNIT]  # a join keeps them
-    for unit in (manifest.parameters.speed_unit, *own_units):
-        if digest == compute_manifest_digest(replace_speed_unit(manifest, unit)):
-            return True
-    document = to_builtins(replace(manifest, revision=0))
-    del document["removal_revision"]  # release 0.4.0 has neither field
-    speed_unit = document["parameters"].pop("speed_unit")
-    return speed_unit == "km/h" and digest == _hash_document(document)
+    return any(
+        digest == compute_manifest_digest(replace_speed_unit(manifest, unit))
+        for unit in (manifest.parameters.speed_unit, *own_units)
+    )
 
 
 def _hash_document(document: object) -> str:

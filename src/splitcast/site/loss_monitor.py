@@ -1,187 +1,186 @@
-"""Detects that acknowledged readings are gone, and names the span to send again.
+"""Detects that acknowledged readings are gone, or may be, and names the span to send again.
 
-A neighbor's record of a later step shows that the site's disk is older than it was. A later version
-in the checkpoint, or in the marker outside state/, shows the same of the reading store. None of
-them shows it for long, so the finding is saved in a file.
+Two things prove a loss: a neighbor's record of a step that the disk lacks, and a later version of
+the reading store in the checkpoint or in the version marker. Neither lasts, so the finding is saved
+in a file, which only the operator's `site dismiss-loss` deletes.
+
+An old copy of the whole site directory has no trace of the later run. So a start reports the time
+since its last saved step as unverified, unless the marker's copy in memory has survived, or until a
+neighbor confirms that step as the last one.
 """
 
 import logging
-import math
 import threading
 import time
 from collections.abc import Iterator
 from contextlib import closing, suppress
 from pathlib import Path
 
-import msgspec
-import numpy as np
-
 from splitcast.engine.checkpoint import Provenance
 from splitcast.engine.recovery import LostSpan
-from splitcast.errors import CorruptStoreError
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.problems import Problem
-from splitcast.region.files import replace_file
 from splitcast.region.site_configuration import REPLICA_FILE
 from splitcast.storage.checkpoints import CheckpointStore, ReadingsMark
-from splitcast.storage.chunks import find_readings
-from splitcast.storage.commit_marker import open_command_marker, open_version_marker
-from splitcast.storage.readings import MAX_FEED_DELAY_S, ReadingStore
-from splitcast.storage.stamps import NO_STAMP, POST_BIT, decode_chunk
+from splitcast.storage.commit_marker import open_version_marker
+from splitcast.storage.loss_report import (
+    GAP_FILE,
+    LOSS_FILE,
+    Loss,
+    merge_losses,
+    read_loss,
+    save_loss,
+)
+from splitcast.storage.readings import ReadingStore
 
-LOSS_FILE = "lost-readings.json"
+MAX_FEED_DELAY_S = 900
+DISMISSAL_REMEDY = "then run `splitcast site dismiss-loss`"
 
 logger = logging.getLogger(__name__)
 
 
-class Loss(msgspec.Struct, frozen=True):
-    """Readings that were acknowledged between `start` and `end`, in Unix seconds, may be gone."""
-
-    start: int
-    end: int
-    first_missing: int | None  # the interval after the newest reading; None if none was left
-    includes_command: bool = False  # or a backfill; either may have written any period
-
-
 class LossMonitor:
+    """Finds losses at a worker's start and in neighbors' records, and follows their files."""
+
     def __init__(
         self, checkpoints: CheckpointStore, readings: ReadingStore, latest_reading: int | None
     ) -> None:
         self._lock = threading.Lock()
         self._checkpoints = checkpoints
         self._readings = readings
-        self._path = checkpoints.directory.parent / LOSS_FILE
+        self._state_directory = checkpoints.directory.parent
         self._first_missing = latest_reading and latest_reading + readings.interval_s
         self._mark = checkpoints.load_readings_mark()
-        self._complete_until = int(self._mark.restore_time)
-        if self._first_missing and checkpoints.load_provenance() is Provenance.LOST:
-            self._complete_until = self._first_missing + MAX_FEED_DELAY_S  # readings were kept
+        self._complete_until = int(self._mark.restore_time)  # no earlier lost step lost a reading
         self._seen_span: LostSpan | None = None
-        self._checked_version = readings.get_version()
-        self.loss = self._saved_loss = read_loss(self._path.parent)
-        if not (self._path.parents[1] / REPLICA_FILE).exists():  # the others repair a replica
-            self._check_version()
-
-    def _check_version(self) -> None:
-        """Save the finding before a step or a post overwrites its evidence."""
-        with (
-            closing(open_version_marker(self._path.parents[1])) as marker,
-            closing(open_command_marker(self._path.parents[1])) as commands,
-            suppress(OSError),
-        ):
-            if (
-                self._mark.missing_version
-                or self._checked_version < self._mark.version
-                or (
-                    self._checked_version < marker.read_id()
-                    and marker.path.stat().st_mtime > self._mark.restore_time
-                )
-            ):
-                if self._checkpoints.load_provenance() is Provenance.LOST:
-                    self._first_missing = None  # a command may have written all that is there
-                includes_command = self._checked_version < commands.read_id() or bool(
-                    self._mark.missing_version and self._checked_version > self._mark.version
-                )
-                if includes_command and self._first_missing and marker.read_id():
-                    with suppress(CorruptStoreError):  # the remedy still names earlier gaps
-                        self._first_missing = self._find_gap_start(marker.path.stat().st_mtime_ns)
-                self._add_loss(self._first_missing or 0, int(time.time()), includes_command)
-                replace_file(self._path, msgspec.json.encode(self.loss))
-                self._saved_loss = self.loss
-            marker.path.parent.mkdir(exist_ok=True)
-            marker.write_id(self._checked_version)
-            commands.write_id(min(commands.read_id(), self._checked_version))
-
-    def _find_gap_start(self, loss_stamp: int) -> int | None:
-        """Like `Loss.first_missing`, without the readings imported after `loss_stamp`."""
-        with self._readings.open_records() as records:
-            for block in map(decode_chunk, records.read_chunks_backward(self._first_missing)):
-                stamps = block.compute_newest_stamps()
-                is_kept = (stamps != NO_STAMP) & ((stamps <= loss_stamp) | (stamps & POST_BIT != 0))
-                times = block.timestamps[is_kept.any(axis=1)]
-                if len(times := times[times < self._first_missing]):
-                    return int(times[-1]) + self._readings.interval_s
-        return None
+        self._unsaved: dict[str, Loss] = {}  # by file name, while the disk fails
+        self._marker_problem: Problem | None = None
+        self.loss: Loss | None = None
+        self.gap: Loss | None = None
+        if not (self._state_directory.parent / REPLICA_FILE).exists():  # others repair a replica
+            self._check_start(latest_reading)
+        with suppress(OSError):  # the next pass reports it
+            self.synchronize_files()
 
     def save_span(self, span: LostSpan | None) -> None:
         """Thread-safe. The next saved step erases the evidence for `span`."""
         with self._lock:
-            if self.loss == self._saved_loss:  # another replica's trainer may have changed the file
-                self.loss = self._saved_loss = read_loss(self._path.parent)
             if span and span != self._seen_span:
                 self._seen_span = span
                 start = max(span.start, self._complete_until)
                 if start < span.end or not self._complete_until:
-                    self._add_loss(start, span.end)
-            if self.loss != self._saved_loss:
-                replace_file(self._path, msgspec.json.encode(self.loss))
-                self._saved_loss = self.loss
+                    self._add_loss(Loss(start, span.end, self._first_missing))
+        self.synchronize_files()
 
-    def check_stores(self, span: LostSpan | None) -> None:
+    def check_stores(self, span: LostSpan | None, last_seen_time: int = 0) -> None:
+        """`last_seen_time` is that of the newest step of an earlier run that a neighbor has."""
+        if self._is_gap_verified(last_seen_time):
+            (self._state_directory / GAP_FILE).unlink(missing_ok=True)
         self.save_span(span)
-        version, loss = self._readings.get_version(), self.loss
-        if loss and version != self._checked_version and self._is_repaired(loss):
-            with self._lock:
-                if loss == self.loss:
-                    self._path.unlink(missing_ok=True)
-                    self.loss = self._saved_loss = None
-        self._checked_version = version
+        version = self._readings.get_version()
         self._checkpoints.readings_mark = ReadingsMark(version, self._mark.restore_time)
+        if self._marker_problem:
+            self._write_marker()
 
-    def _add_loss(self, start: int, end: int, includes_command: bool = False) -> None:
-        first_missing = self._first_missing
-        if earlier := self.loss:
-            start, end = min(start, earlier.start), max(end, earlier.end)
-            first_missing = first_missing and earlier.first_missing
-            includes_command |= earlier.includes_command
-        self.loss = Loss(start, end, first_missing, includes_command)
-        span = {"start": format_timestamp(start), "end": format_timestamp(end)}
+    def synchronize_files(self) -> None:
+        """Save new findings, and follow a dismissal or another replica's report. Thread-safe."""
+        with self._lock:
+            try:
+                for name, loss in list(self._unsaved.items()):
+                    save_loss(self._state_directory / name, loss)
+                    del self._unsaved[name]
+            finally:
+                self.loss, self.gap = map(self._read_report, (LOSS_FILE, GAP_FILE))
+
+    def list_problems(self, has_listened: bool, last_seen_time: int = 0) -> list[Problem]:
+        """A gap is withheld until the neighbors have had time to answer."""
+        is_unverified = has_listened and not self._is_gap_verified(last_seen_time)
+        problems = list(_describe_reports(self.loss, self.gap if is_unverified else None))
+        return [*problems, self._marker_problem] if self._marker_problem else problems
+
+    def _is_gap_verified(self, last_seen_time: int) -> bool:
+        gap = self.gap
+        return gap is not None and abs(last_seen_time - gap.start) <= self._readings.interval_s
+
+    def _check_start(self, latest_reading: int | None) -> None:
+        """Save any finding before the marker, a step or a post overwrites its evidence."""
+        state, now = self._checkpoints.load(), int(time.time())
+        saved_time = int(state.checkpoint.wall_time) if state.checkpoint else latest_reading or 0
+        marker = open_version_marker(self._state_directory.parent)
+        known_version = max(self._mark.version, marker.read_id())
+        if self._mark.missing_version or self._readings.get_version() < known_version:
+            # Either store may be the newer one, and the lost writes followed the older one.
+            self._add_loss(Loss(min(saved_time, latest_reading or 0), now, self._first_missing))
+        else:
+            if state.provenance is Provenance.LOST and known_version and self._first_missing:
+                self._complete_until = self._first_missing + MAX_FEED_DELAY_S  # readings were kept
+            stop_time = max(saved_time, int(self._mark.restore_time))
+            is_verified = state.provenance is Provenance.NEW or marker.has_memory_copy()
+            if not is_verified and now - stop_time >= self._readings.interval_s:
+                self._unsaved[GAP_FILE] = Loss(stop_time, now, self._first_missing)
+        with suppress(OSError):
+            self.synchronize_files()
+            self._write_marker()
+
+    def _write_marker(self) -> None:
+        with closing(open_version_marker(self._state_directory.parent)) as marker:
+            with suppress(OSError):  # the write below fails too
+                marker.path.parent.mkdir(exist_ok=True)
+            marker.write_id(self._readings.get_version())
+        self._marker_problem = None
+        if error := marker.get_write_error():
+            message = (
+                f"cannot write {marker.path}, so a rollback of state/ may go unnoticed: "
+                f"{error.strerror}"
+            )
+            remedy = "make marker/ a directory that the site can write, on another disk than state/"
+            self._marker_problem = Problem("marker_unwritable", "warning", message, remedy)
+
+    def _add_loss(self, loss: Loss) -> None:
+        self._unsaved[LOSS_FILE] = merge_losses(self._unsaved.get(LOSS_FILE), loss)
+        span = {"start": format_timestamp(loss.start), "end": format_timestamp(loss.end)}
         logger.error("acknowledged readings are lost", extra=span)
 
-    def _is_repaired(self, loss: Loss) -> bool:
-        """Return whether the loss left a gap of whole intervals, which now all have readings.
-
-        That applies to each detector with a reading in or near the gap.
-        """
-        if loss.first_missing is None or loss.includes_command:  # its extent is unknown
-            return False
-        interval_s = self._readings.interval_s
-        end = loss.end // interval_s * interval_s
-        # A later import moves first_missing, and leaves no evidence if marker/ is old too.
-        latest_start = math.ceil((loss.start + MAX_FEED_DELAY_S) / interval_s) * interval_s
-        start = min(loss.first_missing, latest_start)
-        counts: dict[str, int] = {}
-        first, last = start - max(MAX_FEED_DELAY_S, interval_s), end + MAX_FEED_DELAY_S
-        for block in self._readings.read_blocks(first, end=last):
-            has_reading = find_readings(block)
-            in_gap = has_reading[(start <= block.timestamps) & (block.timestamps < end)].sum(axis=0)
-            for column in np.flatnonzero(has_reading.any(axis=0)):
-                detector_id = block.detector_ids[column]
-                counts[detector_id] = counts.get(detector_id, 0) + int(in_gap[column])
-        return 0 < (end - start) // interval_s == min(counts.values(), default=0)
+    def _read_report(self, name: str) -> Loss | None:
+        saved = read_loss(self._state_directory / name)
+        return merge_losses(saved, self._unsaved[name]) if name in self._unsaved else saved
 
 
-def read_loss(state_directory: Path) -> Loss | None:
-    try:
-        return msgspec.json.decode((state_directory / LOSS_FILE).read_bytes(), type=Loss)
-    except (FileNotFoundError, msgspec.DecodeError):
-        return None
+def read_loss_problems(state_directory: Path) -> list[Problem]:
+    reports = (read_loss(state_directory / name) for name in (LOSS_FILE, GAP_FILE))
+    return list(_describe_reports(*reports))
 
 
-def list_loss_problems(loss: Loss | None) -> Iterator[Problem]:
+def _describe_reports(loss: Loss | None, gap: Loss | None) -> Iterator[Problem]:
     if loss:
-        end = format_timestamp(loss.end)
+        start, end = format_timestamp(loss.start), format_timestamp(loss.end)
         if loss.first_missing is None:
             message = f"the site's state was lost, with all readings acknowledged before {end}"
-            remedy = "restore a backup or import the history, and send the later readings again"
         else:
             message = (
-                f"the site's state is an old copy: readings acknowledged from "
-                f"{format_timestamp(loss.start)} to {end} are lost"
+                f"the site's state is an old copy: readings acknowledged from {start} to {end} "
+                "are lost"
             )
-            first = format_timestamp(min(loss.start, loss.first_missing))
-            remedy = f"send the readings from {first} to {end} again, and repeat any import"
-            remedy += " and any post of earlier readings"
-            remedy += "; check `splitcast site export` for earlier gaps" * loss.includes_command
-        remedy += f"; if this problem remains afterwards, delete state/{LOSS_FILE}"
-        yield Problem("readings_lost", "critical", message, remedy)
+        yield Problem("readings_lost", "critical", message, _describe_remedy(loss))
+    if gap:
+        message = (
+            f"the site has no record of {format_timestamp(gap.start)} to "
+            f"{format_timestamp(gap.end)}: either it was stopped, or its directory is an old copy "
+            "that lacks the readings acknowledged in that time"
+        )
+        remedy = f"unless it was only stopped, {_describe_remedy(gap)} in either case"
+        yield Problem("readings_unverified", "warning", message, remedy)
+
+
+def _describe_remedy(loss: Loss) -> str:
+    if loss.first_missing is None:
+        return (
+            "restore a backup or import the history, and send the later readings again; "
+            + DISMISSAL_REMEDY
+        )
+    return (
+        f"send the readings from {format_timestamp(min(loss.start, loss.first_missing))} on again, "
+        f"and repeat every import and post since {format_timestamp(loss.start)} that had earlier "
+        f"ones (the stored readings ended at {format_timestamp(loss.first_missing)}); "
+        + DISMISSAL_REMEDY
+    )

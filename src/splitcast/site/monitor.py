@@ -13,7 +13,7 @@ from splitcast.engine.status import SiteStatus
 from splitcast.errors import StorageError
 from splitcast.problems import Problem
 from splitcast.site.feed_monitor import STOP_DELAY_FILE, FeedMonitor, list_detector_problems
-from splitcast.site.loss_monitor import LossMonitor, list_loss_problems
+from splitcast.site.loss_monitor import LossMonitor
 from splitcast.site.neighbor_problems import list_manifest_problems, list_neighbor_problems
 from splitcast.site.runtime import SiteRuntime
 from splitcast.storage.checkpoints import CheckpointStore
@@ -55,7 +55,7 @@ class SiteMonitor:
             self._samples.append(sample := self._take_sample())
             while sample.monotonic - self._samples[0].monotonic > MAX_WINDOW_S:
                 self._samples.popleft()
-        self._losses.check_stores(engine.recovery.lost_span)
+        self._losses.check_stores(engine.recovery.lost_span, engine.recovery.last_seen_time)
 
     def save_lost_span(self) -> bool:
         """Call it before each step. Only if a neighbor shows a new loss, block and return True."""
@@ -67,6 +67,7 @@ class SiteMonitor:
         return False
 
     def observe_disk(self) -> None:
+        self._losses.synchronize_files()
         if time.monotonic() >= self._space_check_time:
             self._space_check_time = time.monotonic() + SPACE_CHECK_INTERVAL_S
             self._space_problems = list_space_problems(self._checkpoints.directory)
@@ -88,9 +89,9 @@ class SiteMonitor:
             if not (training_problems and problem.code == "neighbor_stale")
         )
         status.add_problems(list_manifest_problems(status))
-        status.add_problems(
-            [*training_problems, *self._space_problems, *list_loss_problems(self._losses.loss)]
-        )
+        recovery = self._runtime.engine.recovery
+        loss_problems = self._losses.list_problems(recovery.has_listened, recovery.last_seen_time)
+        status.add_problems([*training_problems, *self._space_problems, *loss_problems])
 
     def _take_sample(self) -> _Sample:
         engine = self._runtime.engine

@@ -7,7 +7,7 @@ from contextlib import suppress
 
 from splitcast.api.request_parser import Request
 from splitcast.engine.status import SiteStatus
-from splitcast.errors import InputError, SplitcastError
+from splitcast.errors import InputError, SplitcastError, StorageError
 from splitcast.problems import Problem
 from splitcast.region.replica_settings import read_replica_settings
 from splitcast.region.site_configuration import SETTINGS_FILE, SiteConfiguration, read_settings
@@ -28,6 +28,7 @@ from splitcast.site.threads import start_thread
 from splitcast.site.worker_backend import WorkerBackend
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.readings import ReadingStore
+from splitcast.storage.store_format import convert_format
 from splitcast.transport.network import open_listener
 from splitcast.transport.system_clock import read_monotonic
 
@@ -68,6 +69,8 @@ class Worker:
             self._start_replica()
         else:
             self._fence.check_mark()
+            with suppress(StorageError):  # a site on a full disk must still start
+                convert_format(self._readings)
         self._publish_forecast()
 
     def answer_request(self, request: Request, configuration_number: int) -> bytes:

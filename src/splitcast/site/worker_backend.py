@@ -29,8 +29,7 @@ from splitcast.site.screening_file import ScreeningFile
 from splitcast.site.screening_monitor import ScreeningMonitor
 from splitcast.site.server_interface import ServerInterface
 from splitcast.site.tuning import SwitchInterval
-from splitcast.storage.commit_marker import open_command_marker, open_version_marker
-from splitcast.storage.lock import announce_release
+from splitcast.storage.commit_marker import open_version_marker
 from splitcast.storage.operations import Operation, OperationResult, StoreReadings
 from splitcast.storage.post_writer import PostWriter
 from splitcast.storage.readings import ReadingStore
@@ -67,9 +66,7 @@ class WorkerBackend:
         screening_file = ScreeningFile(configuration.state_directory, readings)
         self.screening = ScreeningMonitor(configuration.directory, screening_file, self.get_history)
         self._loading_thread = futures.ThreadPoolExecutor(1, "loading")
-        announce_release(configuration.state_directory)
         self._version_marker = open_version_marker(configuration.directory)
-        self._command_marker = open_command_marker(configuration.directory)
         self._post_writer = PostWriter(self.apply_operation, readings.interval_s)
 
     def answer_request(self, request: Request) -> bytes:
@@ -144,8 +141,6 @@ class WorkerBackend:
             training = self.training
             result = None if training else self._readings.apply_operation(operation)
             if result is not None:
-                if self._readings.was_backfill:
-                    self._command_marker.write_id(self._readings.written_version)
                 self._version_marker.write_id(self._readings.written_version)
         if result is None:
             assert training is not None

@@ -230,7 +230,8 @@ def restore_backup(
             sync_directory(create_archive())
         checkpoints.directory.rename(destination)
         if not checkpoints.readings_mark.missing_version:
-            open_version_marker(site_directory).path.unlink(missing_ok=True)
+            with closing(open_version_marker(site_directory)) as marker:
+                marker.update_existing_files(checkpoints.readings_mark.version)
         if (staging / SCREENING_MEMBER).exists() and (
             not (site_directory / SCREENING_MEMBER).exists()
         ):

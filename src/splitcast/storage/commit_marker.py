@@ -5,13 +5,16 @@ marker tells the two apart. It is written after the commit, so it is never ahead
 Unless it is synced, it may be old, torn or absent after a power loss.
 """
 
+import hashlib
 import os
 import struct
 from contextlib import suppress
 from pathlib import Path
 
 from splitcast.errors import CorruptStoreError
+from splitcast.region.site_configuration import IDENTITY_FILE
 from splitcast.storage.checksums import add_checksum, verify_checksum
+from splitcast.storage.witness import WITNESS_DIRECTORY
 
 MARKER_FILE = "commit.mdb"
 FORMAT_VERSION = 1
@@ -21,6 +24,7 @@ LAYOUT = struct.Struct("<BQ")  # format version, commit id
 class CommitMarker:
     def __init__(self, directory: Path, name: str = MARKER_FILE) -> None:
         self.path = directory / name
+        self.write_error: OSError | None = None  # of the last failed write
         self._descriptor: int | None = None
 
     def read_id(self) -> int:
@@ -32,10 +36,12 @@ class CommitMarker:
         return 0
 
     def write_id(self, commit_id: int) -> None:
-        with suppress(OSError):  # the commit has succeeded, and an old marker is still true
+        try:
             if self._descriptor is None:
                 self._descriptor = os.open(self.path, os.O_WRONLY | os.O_CREAT, 0o644)
             os.pwrite(self._descriptor, add_checksum(LAYOUT.pack(FORMAT_VERSION, commit_id)), 0)
+        except OSError as error:  # the commit has succeeded, and an old marker is still true
+            self.write_error = error
 
     def sync_file(self) -> None:
         if self._descriptor is not None:
@@ -48,14 +54,51 @@ class CommitMarker:
             self._descriptor = None
 
 
-def open_command_marker(site_directory: Path) -> CommitMarker:
-    """Like `open_version_marker`, for the last version that a command or a backfill wrote."""
-    return CommitMarker(site_directory / "marker", "commands.mdb")
+class VersionMarker:
+    """The reading store's newest confirmed version, kept outside state/ to reveal a rollback.
 
-
-def open_version_marker(site_directory: Path) -> CommitMarker:
-    """Return the marker of the reading store's version, which survives a rollback of state/.
-
-    It has its own directory, because each write to the site directory wakes the server.
+    The file in marker/ outlasts a reboot. A copy in the machine's memory outlasts a rollback of the
+    whole site directory. marker/ is a directory because a write to its parent wakes the server.
     """
-    return CommitMarker(site_directory / "marker", "readings.mdb")
+
+    def __init__(self, site_directory: Path) -> None:
+        self._file = CommitMarker(site_directory / "marker", "readings.mdb")
+        self.path = self._file.path
+        self.markers = [self._file]
+        with suppress(OSError):  # the key tells this site from an earlier one at the same path
+            key = (site_directory / IDENTITY_FILE).read_bytes()
+            digest = hashlib.sha256(os.fsencode(site_directory.resolve()) + key).hexdigest()[:32]
+            copy = CommitMarker(WITNESS_DIRECTORY, f"splitcast-{os.geteuid()}-{digest}.version")
+            if not os.path.lexists(copy.path) or copy.path.lstat().st_uid == os.geteuid():
+                self.markers.append(copy)
+
+    def read_id(self) -> int:
+        version = 0
+        for marker in self.markers:
+            with suppress(OSError):  # the site reports a marker that it cannot write
+                version = max(version, marker.read_id())
+        return version
+
+    def has_memory_copy(self) -> bool:
+        return any(item.path.exists() and item.path.stat().st_size for item in self.markers[1:])
+
+    def write_id(self, version: int) -> None:
+        for marker in self.markers:
+            marker.write_id(version)
+
+    def update_existing_files(self, version: int) -> None:
+        """For a command. Only the site creates the files, so that it can always write them."""
+        for marker in self.markers:
+            if os.path.exists(marker.path):
+                marker.write_id(version)
+
+    def get_write_error(self) -> OSError | None:
+        return self._file.write_error
+
+    def close(self) -> None:
+        for marker in self.markers:
+            marker.close()
+
+
+def open_version_marker(site_directory: Path) -> VersionMarker:
+    return VersionMarker(site_directory)

@@ -20,17 +20,6 @@ def is_site_running(directory: Path) -> bool:
         return True
 
 
-def announce_release(state_directory: Path) -> int:
-    """Show commands that the running site reads format 3, until the returned descriptor closes."""
-    descriptor = os.open(state_directory, os.O_RDONLY)
-    fcntl.flock(descriptor, fcntl.LOCK_SH)
-    return descriptor
-
-
-def is_release_announced(state_directory: Path) -> bool:
-    return is_site_running(state_directory)
-
-
 @contextmanager
 def lock_site_directory(directory: Path, timeout_s: float = 0.0) -> Iterator[int]:
     """Hold an advisory lock until every process that has the yielded descriptor closes it."""

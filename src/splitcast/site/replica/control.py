@@ -16,7 +16,7 @@ from splitcast.region.site_configuration import read_settings
 from splitcast.replication.configuration import Change, Configuration
 from splitcast.replication.messages import Group, MemberChange
 from splitcast.replication.status import ReplicationStatus
-from splitcast.site.replica.commands import Barrier, ChangeReadings
+from splitcast.site.replica.commands import Barrier, ChangeReadings, RecordLoss
 from splitcast.site.replica.link import (
     CONNECT_TIMEOUT_S,
     LINK_ERRORS,
@@ -45,7 +45,15 @@ class ChangeConfiguration(Struct, frozen=True, array_like=True, tag="ChangeConfi
     change: Change | None = None
 
 
-Request = ChangeReadings | Barrier | MemberChange | ChangeConfiguration | GetStatus | VerifyStores
+Request = (
+    ChangeReadings
+    | RecordLoss
+    | Barrier
+    | MemberChange
+    | ChangeConfiguration
+    | GetStatus
+    | VerifyStores
+)
 
 
 class Reply(Struct, frozen=True):

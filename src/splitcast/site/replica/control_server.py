@@ -9,7 +9,7 @@ from splitcast.errors import InputError, ReplicaUnavailableError, SplitcastError
 from splitcast.replication.configuration import Change, Configuration
 from splitcast.replication.messages import MemberChange
 from splitcast.replication.status import ReplicationStatus
-from splitcast.site.replica.commands import Barrier, ChangeReadings, create_command_id
+from splitcast.site.replica.commands import Barrier, ChangeReadings, RecordLoss, create_command_id
 from splitcast.site.replica.configuration_service import ConfigurationService
 from splitcast.site.replica.control import (
     REQUEST_TIMEOUT_S,
@@ -35,7 +35,7 @@ async def answer_request(
                 await service.verify_stores()
             case Barrier() if service.log_writer.error:
                 raise ReplicaUnavailableError(service.log_writer.error)
-            case ChangeReadings() | Barrier():
+            case ChangeReadings() | RecordLoss() | Barrier():
                 data = msgpack.encode(request)
                 result = (await service.submit_request(request.command_id, data, *_TIMEOUTS)).result
                 if isinstance(request, Barrier):

@@ -26,7 +26,6 @@ from splitcast.replication.applier import (
 )
 from splitcast.replication.log import StoreMark
 from splitcast.replication.messages import Entry, Step
-from splitcast.site.loss_monitor import LOSS_FILE
 from splitcast.site.replica.commands import (
     COMMAND_DECODER,
     Barrier,
@@ -41,6 +40,7 @@ from splitcast.site.screening_file import SCREENING_FILE
 from splitcast.storage.checkpoints import AUDIT_RECORD_LIMIT, CheckpointStore
 from splitcast.storage.checksums import add_checksum, verify_checksum
 from splitcast.storage.environment import DATA_FILE
+from splitcast.storage.loss_report import LOSS_FILE
 from splitcast.storage.operations import decode_operation
 from splitcast.storage.readings import ReadingStore
 

@@ -15,7 +15,6 @@ from splitcast.errors import InputError, ReplicaUnavailableError, SplitcastError
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.replication.messages import Step
 from splitcast.site.channel import Channel
-from splitcast.site.loss_monitor import LOSS_FILE
 from splitcast.site.maintenance import request_maintenance
 from splitcast.site.publication import (
     ForecastDecoder,
@@ -37,6 +36,7 @@ from splitcast.site.replica.replica import TRAINER_LEASE, Replica, RoleListener
 from splitcast.site.runtime import SiteRuntime, TrainingEndedError
 from splitcast.site.shared_record import SharedRecord
 from splitcast.storage.checkpoints import CheckpointStore
+from splitcast.storage.loss_report import LOSS_FILE
 from splitcast.storage.operations import Operation, OperationResult
 from splitcast.transport.identity import TlsIdentity
 from splitcast.transport.system_clock import read_monotonic
