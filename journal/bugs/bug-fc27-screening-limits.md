@@ -1,6 +1,6 @@
 # FC27: Screening misses night drops and single faulty detectors
 
-State: partly fixed
+State: flagged by rule; journal/envelope.md has the rule and the tests that replace the expected failures
 
 Found by the project's benchmark `dirty_feed`. It also takes detectors that fail together for a closure.
 

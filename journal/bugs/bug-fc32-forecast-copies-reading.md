@@ -1,6 +1,6 @@
 # FC32: Three more served values are a single reading
 
-State: partly fixed
+State: fixed by rule; journal/envelope.md has the rule and the tests that replace the expected failures
 
 Found by a developer, a model, who fitted the readings linearly to all values that a read token gets, for each target,
 in normal traffic, a shift, an event, after an outage and at a new site. Shares of exactly recovered whole readings:

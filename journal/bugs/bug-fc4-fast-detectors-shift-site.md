@@ -1,6 +1,6 @@
 # FC4: The detectors that report first shift the whole site
 
-State: partly fixed
+State: a documented limit in docs/screening.md; journal/envelope.md names the test of its flag, which replaces the expected failure
 
 Found by the independent tester `values`, a model. An incident at 3 of 40 detectors was served for all: 16 for 60.
 

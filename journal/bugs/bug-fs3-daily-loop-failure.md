@@ -1,6 +1,6 @@
 # FS3: A loop that fails for a part of each day is followed
 
-State: open, no fix is possible
+State: a documented limit in docs/screening.md; journal/envelope.md names the test of its flag, which replaces the expected failure
 
 Found by the independent tester `forecast-check`, a model. From 08:00 to 20:00 it served 68% for 3%, flagged `undecided`. 0.5.0 masks it.
 

@@ -1,6 +1,6 @@
 # FS6: Monday is masked after a long fault ends on a weekend
 
-State: open, attempt failed
+State: a documented limit in docs/screening.md; journal/envelope.md names the test of its flag, which replaces the expected failure
 
 Found by the independent tester `forecast-check`, a model. All 20 detectors were `implausible` in the morning.
 

@@ -1,6 +1,6 @@
 # FS7: A wrong unit of speeds that begins in a jam is followed without a flag
 
-State: open, attempt failed
+State: flagged by rule; journal/envelope.md has the rule and the tests that replace the expected failures
 
 Found by the independent tester `forecast-check`, a model. It served 95 mph for 60. 0.5.0 has it too.
 

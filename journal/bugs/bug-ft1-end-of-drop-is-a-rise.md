@@ -1,6 +1,6 @@
 # FT1: The end of a drop is masked as a rise
 
-State: partly fixed
+State: a documented limit in docs/screening.md; journal/envelope.md names the test of its flag, which replaces the expected failure
 
 Found by the project's benchmark `dirty_feed.disruptions` with seed 53. After a drop on a Friday night, LUZERN was `implausible` for 30 minutes and
 in a shift until noon, and the next day's MAE rose by 5.4%. 0.5.0 has it too.

@@ -1,6 +1,6 @@
 # FT2: The end of a jam at a new hourly site is masked as a wrong unit
 
-State: partly fixed
+State: a documented limit in docs/screening.md; journal/envelope.md names the test of its flag, which replaces the expected failure
 
 Found by a developer, a model, who screened unchanged speeds at several intervals. Free flow was `implausible` for up to 18 hours.
 

@@ -1,6 +1,6 @@
 # FU3: A failed loop whose readings jitter is followed without a flag
 
-State: partly fixed
+State: a documented limit in docs/screening.md; journal/envelope.md names the test of its flag, which replaces the expected failure
 
 Found by the independent tester `forecast-last`, a model. It served 98% for 3.5% after 2 days.
 

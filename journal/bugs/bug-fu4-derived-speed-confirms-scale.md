@@ -1,6 +1,6 @@
 # FU4: A speed that is derived from a wrong occupancy confirms it
 
-State: partly fixed
+State: flagged by rule; journal/envelope.md has the rule and the tests that replace the expected failures
 
 Found by the independent tester `forecast-last`, a model. It served 55% for 3.8% after 4 days.
 

@@ -1,6 +1,6 @@
 # FV9: A quiet night ends a masked unit of occupancies
 
-State: partly fixed
+State: flagged by rule; journal/envelope.md has the rule and the tests that replace the expected failures
 
 Found by the independent tester `forecast-review`, a model. It served 67% for 7.5%, without a flag.
 

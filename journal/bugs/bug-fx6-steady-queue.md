@@ -1,6 +1,6 @@
 # FX6: A queue at a steady speed is masked
 
-State: partly fixed
+State: a documented limit in docs/screening.md; journal/envelope.md names the test of its flag, which replaces the expected failure
 
 Found by the independent tester `forecast-changes`, a model. It was forecast at 100 km/h for 10.
 

@@ -1,6 +1,6 @@
 # FX7: A small typical occupancy is up to 28% off
 
-State: partly fixed
+State: fixed by rule; journal/envelope.md has the rule and the tests that replace the expected failures
 
 Found by the independent tester `forecast-changes`, a model. It was 0.0036 for 0.005.
 

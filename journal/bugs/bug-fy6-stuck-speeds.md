@@ -1,6 +1,6 @@
 # FY6: Two stuck speed sensors confirm each other
 
-State: partly fixed
+State: flagged by rule; journal/envelope.md has the rule and the tests that replace the expected failures
 
 Found by the independent tester `serving-followup`, a model. Both were served at 10 km/h for 100, as in 0.5.0.
 

@@ -1,6 +1,6 @@
 # FY7: A real weekly rise stays masked
 
-State: partly fixed
+State: a documented limit in docs/screening.md; journal/envelope.md names the test of its flag, which replaces the expected failure
 
 Found by the independent tester `serving-followup`, a model. It served 102 for 330 in the fourth week, as 0.5.0 does.
 

@@ -1,6 +1,6 @@
 # FZ8: Constant multiples are masked if the oldest day has other counts
 
-State: partly fixed
+State: a documented limit in docs/screening.md; journal/envelope.md names the test of its flag, which replaces the expected failure
 
 Found by the independent tester `forecast-second`, a model. A rush hour was served as 390 for 703.
 

@@ -1,6 +1,6 @@
 # LA2: /v1/series shows a past wrong unit once the detector's level has changed
 
-State: partly fixed
+State: fixed by rule; journal/envelope.md has the rule and the tests that replace the expected failures
 
 - **Found by** the independent tester `last-a`, a model.
 - **Symptom.** A site was 4 times too high for some days, and a detector later rose 1.6 times. All 192 of its old values were shown (`series_levels.py high_unit`).

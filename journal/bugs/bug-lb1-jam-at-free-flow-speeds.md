@@ -1,6 +1,6 @@
 # LB1: A jam can still end a wrong unit of speeds
 
-State: open, no attempt beyond LR6
+State: flagged by rule; journal/envelope.md has the rule and the tests that replace the expected failures
 
 Found by the independent tester `last-b`, a model. It served 97 mph for 60, without a flag.
 

@@ -1,6 +1,6 @@
 # LR5: A masked scale is accepted after 2 to 3 weeks
 
-State: open, attempt failed
+State: flagged by rule; journal/envelope.md has the rule and the tests that replace the expected failures
 
 Found by the independent tester `longrun`, a model. It served 103 for 18, partly without a flag. 0.5.0 has it too.
 

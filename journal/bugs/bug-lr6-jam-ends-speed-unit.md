@@ -1,6 +1,6 @@
 # LR6: A jam ends the masking of a wrong unit of speeds
 
-State: partly fixed
+State: flagged by rule; journal/envelope.md has the rule and the tests that replace the expected failures
 
 Found by the independent tester `longrun`, a model. It served 101 mph for 64, mostly without a flag. 0.5.0 has it too.
 

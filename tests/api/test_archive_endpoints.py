@@ -173,6 +173,7 @@ def test_series_csv_puts_forecasts_beside_their_measurement_and_keeps_text(api, 
             "unit": "veh/h",
             "suspect": "",
             "annotation": "closure",
+            "unscreened": "",
             "note": f"'{note}".replace("\n", "\n'"),
         },
     }
@@ -341,6 +342,8 @@ def test_series_keeps_its_verdicts_after_the_window_has_moved_on(api):
     api.backend.history.add_readings(
         ReadingBlock(np.array([ORIGIN - 60]), DETECTOR_IDS, {"flow": flows[:1]})
     )
+    assert expected["unscreened_until"] is None
+    expected["unscreened_until"] = expected["actual"][-1][0]
     assert get_json(api, target, OPERATOR_TOKEN) == expected
 
 
@@ -385,15 +388,24 @@ def test_series_shows_the_recovery_from_a_drop_that_outlasted_the_window(api, dr
     assert len(actuals) == 94 and OLD_DAY + 49 * 900 not in actuals
 
 
-LA2 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="LA2: it looks like a recovery")
-
-
-@pytest.mark.parametrize("later_rates", [(640, 640), pytest.param((800, 1600), marks=LA2)])
-def test_series_omits_a_past_wrong_unit_after_a_rise_of_the_level(api, later_rates):
+@pytest.mark.parametrize(("later_rates", "shown_count"), [((640, 640), 0), ((800, 1600), 95)])
+def test_series_omits_or_marks_a_past_wrong_unit(api, later_rates, shown_count):
     rates = np.full((len(OLD_TIMES), 3), 400)
     rates[22 * 96 : 23 * 96] *= 4
     rates[24 * 96 :, 0], rates[30 * 96 :, 0] = later_rates
-    assert get_old_actuals(api, rates) == {}
+    actuals = get_old_actuals(api, rates)
+    assert len(actuals) == shown_count
+    target = f"/v1/series?detector=a&start={OLD_DAY + 900}&end={OLD_DAY + 86400}"
+    assert get_json(api, target, OPERATOR_TOKEN)["unscreened_until"] == max(actuals, default=None)
+    assert [row["unscreened"] for row in get_rows(api, target)] == ["true"] * shown_count
+
+
+def test_series_marks_exactly_the_values_before_the_window(api):
+    get_old_actuals(api, np.full((len(OLD_TIMES), 3), 400))
+    window_start = api.backend.history.latest_timestamp + 900 - 10 * 86400
+    target = f"/v1/series?detector=a&start={window_start - 900}&end={window_start + 2700}"
+    assert get_json(api, target, OPERATOR_TOKEN)["unscreened_until"] == window_start
+    assert [row["unscreened"] for row in get_rows(api, target)] == ["true", "true", "", ""]
 
 
 def test_series_shows_the_recovery_from_an_uneven_drop(api):

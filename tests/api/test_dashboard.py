@@ -4,10 +4,11 @@ import numpy as np
 import pytest
 from playwright.sync_api import expect
 
-from splitcast.api import static_files
+from splitcast.api import archive_endpoints, static_files
 from splitcast.api.server import ApiServer
 from splitcast.problems import Problem
 from splitcast.region.detector_details import DetectorDetails, write_detector_details
+from splitcast.region.readings import ReadingBlock
 from tests.support.api import DETECTOR_IDS, OPERATOR_TOKEN, READ_TOKEN, WRITE_TOKEN, build_forecast
 from tests.support.browser import open_page
 from tests.support.cluster import wait_until
@@ -111,6 +112,15 @@ def test_failures_are_shown_in_the_operators_terms_on_a_phone(api):
         expect(page.locator("#feed")).to_have_text("No readings yet")
         expect(page.locator("#chart")).to_be_hidden()
         assert not re.search(r"1970|1 Jan|01:15", page.inner_text("body"))
+
+
+def test_chart_names_the_measurements_that_are_unscreened(api, page, monkeypatch):
+    url, times = prepare_site(api), ORIGIN - 60 * np.arange(60, 0, -1)
+    block = ReadingBlock(times, DETECTOR_IDS, {"flow": np.full((60, 3), 9, np.float32)})
+    api.backend.read_blocks = lambda start, end: [block] if end > times[0] else []
+    monkeypatch.setattr(archive_endpoints, "get_window_start", lambda _: ORIGIN - 1800)
+    page.goto(f"{url}#token={OPERATOR_TOKEN}")
+    expect(page.locator("#chart-note")).to_contain_text("up to Mon 8 Jan, 08:05 are unscreened")
 
 
 def test_read_token_shows_forecasts_and_signs_out(api, page):

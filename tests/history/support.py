@@ -33,6 +33,12 @@ def get_labels(history, origins):
     return history.read_actuals(origins[:, None] + history.grid.label_ends_s).swapaxes(1, 2)
 
 
+def adjust_constant(history, origin, value):
+    """Return what is served in place of a model that forecasts value without any interval."""
+    model = Estimates(*np.full((4, len(history.detector_ids), 3), value, np.float32))
+    return adjust_forecasts(history, origin, model, is_shared=False)
+
+
 class Road:
     """16 linked detectors with day_count days of Poisson counts before NOON."""
 

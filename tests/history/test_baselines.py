@@ -6,7 +6,12 @@ import pytest
 from numpy.testing import assert_allclose
 
 from splitcast.history.adjustments import Estimates, adjust_forecasts
-from splitcast.history.baselines import predict_persistence, predict_profile, predict_typical
+from splitcast.history.baselines import (
+    compute_typical,
+    predict_persistence,
+    predict_profile,
+    predict_typical,
+)
 from splitcast.history.history import History
 from splitcast.region.readings import ReadingBlock
 from tests.history.support import DAY_S, MONDAY, NOON, add_flows, create_parameters
@@ -155,13 +160,16 @@ def test_small_typical_occupancy_of_many_days_is_precise(day_count):
     assert_allclose(predict_typical(history, NOON), 0.005, rtol=0.04)
 
 
-def test_typical_occupancy_of_a_single_weekend_day_is_coarse():
+def test_small_typical_occupancy_of_a_single_weekend_day_is_null():
     history, end = History(create_parameters(target="occupancy"), "a"), MONDAY + 6 * DAY_S + 7200
     times = np.arange(MONDAY, end, 300)
     values = np.random.default_rng(0).integers(2, 5, (len(times), 1)).astype(np.float32) / 100
     history.add_readings(ReadingBlock(times, ("a",), {"occupancy": values}))
     typical = np.unique([predict_typical(history, end + 300 * index) for index in range(60)])
-    assert np.diff(typical).min() > 2 * 0.01 / 9  # twice the step of the smoothed readings
+    assert (
+        np.diff(typical[typical >= 0]) > 2 * 0.01 / 9
+    ).all()  # twice the smoothed readings' step
+    assert np.isnan(typical).any()
 
 
 @pytest.mark.parametrize(("interval_s", "resolution"), [(60, 0.01), (300, 0.001), (300, 1 / 255)])
@@ -172,15 +180,31 @@ def test_typical_occupancy_of_few_digits_is_coarse_at_any_resolution(interval_s,
     values[generator.random(values.shape) < 0.1] = np.nan
     history.add_readings(ReadingBlock(times, ("a",), {"occupancy": values}))
     typical = np.unique([predict_typical(history, NOON + 300 * index) for index in range(60)])
-    assert np.nanmin(np.diff(typical)) > 2 * resolution / 9
+    assert (np.diff(typical[typical >= 0]) > 2 * resolution / 9).all()
+    assert np.isnan(typical).any()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FX7: few digits need coarse steps")
-def test_small_typical_occupancy_of_few_digits_and_days_is_precise():
+@pytest.mark.parametrize("seed", range(20))
+def test_typical_occupancy_is_precise_or_null(seed):
+    generator = np.random.default_rng(seed)
+    interval_s, day_count = int(generator.choice([60, 300, 900, 3600])), generator.integers(1, 10)
+    parameters = create_parameters(target="occupancy", unit="fraction", interval_s=interval_s)
+    history, ids = History(parameters, "abcdefgh"), tuple("abcdefgh")
+    times = np.arange(NOON - day_count * DAY_S, NOON, interval_s)
+    counts = generator.poisson(np.geomspace(0.5, 60, 8), (len(times), 8))
+    history.add_readings(ReadingBlock(times, ids, {"occupancy": np.float32(counts / 100)}))
+    typical = predict_typical(history, NOON)
+    exact = compute_typical(history, NOON + history.grid.label_ends_s).T
+    is_served = typical >= 0
+    assert_allclose(typical[is_served], exact[is_served], rtol=0.053)
+    assert day_count < 8 or is_served.all()
+
+
+def test_small_typical_occupancy_of_few_digits_and_days_is_null():
     history = History(create_parameters(target="occupancy", unit="fraction", interval_s=3600), "a")
     values = {"occupancy": np.full((72, 1), 0.01, np.float32)}
     history.add_readings(ReadingBlock(NOON + 3600 * np.arange(-72, 0), ("a",), values))
-    assert_allclose(predict_typical(history, NOON), 0.01, rtol=0.04)
+    assert np.isnan(predict_typical(history, NOON)).all()
 
 
 @pytest.mark.parametrize(("weekday", "expected"), [(3, 200), (4, 45), (5, 45), (6, 200)])

@@ -163,7 +163,9 @@ def test_accepted_rise_of_constant_multiples_outlasts_screening_the_window_again
     site.history.set_annotations(site.annotations)
     if is_rebuilt:
         site.rebuild_history()
-    assert site.get_flags() == {}
+    assert site.get_flags() == {"undecided": list(IDS)}  # by the envelope
+    assert not site.history.get_health(site.history.latest_timestamp).disruptions
+    assert (site.history.read_means(site.times[12 * DAY_ROWS : 17 * DAY_ROWS]) > 0).all()
 
 
 def test_constant_multiples_stay_learned_when_estimates_become_the_oldest_day():

@@ -193,7 +193,7 @@ def test_vehicles_per_hour_are_masked_at_night(hour):
 def test_surge_that_occupancy_confirms_is_followed():
     region = Region(start=NOON + 15 * HOUR_S)
     _, coverage, flags = region.measure_phase("flow", is_shared=False, flow=4, occupancy=4)
-    assert (coverage >= 0.7, list(flags)) == (True, ["disrupted"])
+    assert (coverage >= 0.7, list(flags)) == (True, ["undecided", "disrupted"])
 
 
 def test_speed_in_a_wrong_unit_is_masked_beside_a_usable_flow():

@@ -113,13 +113,13 @@ def test_quiet_night_ends_no_wrong_unit_of_occupancies():
     assert np.isnan(history.read_means(times[-25 * 60 :])).all()
 
 
-def create_tenfold_history():
-    """Return a site whose occupancies have been 10 times too high since 01:00."""
-    times, ids = np.arange(NOON - 14 * DAY_S, NOON, 60), tuple("abcdefghijklmnop")
+def create_tenfold_history(fault_s=11 * HOUR_S, duration_s=14 * DAY_S):
+    """Return a site whose occupancies have been 10 times too high for fault_s."""
+    times, ids = np.arange(NOON - duration_s, NOON, 60), tuple("abcdefghijklmnop")
     rates = np.interp(np.abs(times % DAY_S / HOUR_S - 12), [4, 8], [15, 0.1])
     generator, shape = np.random.default_rng(0), (len(times), len(ids))
     values = generator.poisson(rates[:, None], shape) * generator.normal(0.005, 5e-4, shape)
-    values[-11 * 60 :] *= 10
+    values[-fault_s // 60 :] *= 10
     history = History(create_parameters(target="occupancy", interval_s=60), ids)
     history.add_readings(ReadingBlock(times, ids, {"occupancy": np.float32(values)}))
     return history
@@ -133,10 +133,10 @@ def test_tenfold_occupancies_that_are_followed_are_undecided_and_covered():
     assert not served.estimates.lower.any()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FV9: noise hides a step of about 10")
-def test_tenfold_occupancies_from_a_quiet_night_on_are_masked():
-    history = create_tenfold_history()
-    assert history.get_detector_flags(NOON) == {"implausible": list(history.detector_ids)}
+def test_tenfold_occupancies_stay_undecided_after_they_are_learned():
+    history = create_tenfold_history(fault_s=7 * DAY_S + 11 * HOUR_S, duration_s=21 * DAY_S)
+    flags = history.get_detector_flags(NOON)
+    assert {*flags.get("undecided", ()), *flags.get("implausible", ())} == {*history.detector_ids}
 
 
 def test_flows_show_a_closure_after_missing_readings():

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from splitcast.history.history import History
-from tests.history.support import HOUR_S, Road
+from tests.history.support import HOUR_S
 from tests.history.test_disruptions import Region
 
 
@@ -47,16 +47,6 @@ def test_site_in_an_outage_follows_a_queue_across_its_boundary():
     region.neighbor.feed(900, columns=slice(1), speed=0.05, flow=0.4)
     region.site.now = region.neighbor.now
     assert region.predict().congestion[-1, 0] > 0.5
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="FC27: one detector that is 3 times too high passes"
-)
-def test_single_detector_that_triples_is_flagged():
-    road = Road(300)
-    road.feed(8 * HOUR_S)
-    road.feed(HOUR_S, columns=[3], factor=3)
-    assert road.get_flags()
 
 
 @pytest.mark.xfail(

@@ -5,7 +5,7 @@ import pytest
 
 from splitcast.history.history import History
 from splitcast.region.readings import ReadingBlock
-from tests.history.support import DAY_S, HOUR_S, MONDAY, NOON, create_parameters
+from tests.history.support import DAY_S, HOUR_S, MONDAY, NOON, adjust_constant, create_parameters
 from tests.history.test_disruptions import Region
 from tests.history.test_shift_evidence import compute_commuter_rates
 
@@ -106,16 +106,27 @@ def test_possible_fault_that_passes_as_a_queue_is_undecided_and_covered(mean, oc
     assert served.detector_flags == {"undecided": ["a0"]}
     assert served.lower[0, 0] < usual < served.values[0, 0] / 2
     assert served.lower[1:].min() > 0
-    assert site.history.find_flag_starts(site.now, {}) == {"undecided": {"a0": NOON}}
-    site.feed(300)
+    assert NOON - HOUR_S < site.history.find_flag_starts(site.now, {})["undecided"]["a0"] <= NOON
+    site.feed(DAY_S + HOUR_S)
     assert site.history.get_detector_flags(site.now) == {}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="FU3, FU4: a fault's first 12 hours pass as a queue"
-)
-def test_varying_high_occupancy_of_one_detector_is_masked_on_its_first_day():
-    assert compute_masked_share(10 * HOUR_S, 1, 0.7, 0.03) == 1
+@pytest.mark.parametrize("is_daily", [False, True])
+@pytest.mark.parametrize(("occupancy", "mean"), [(0.7, 6), (0.25, 6), (0.7, 24)])
+def test_failed_loop_that_passes_as_a_queue_is_always_flagged(occupancy, mean, is_daily):
+    site, generator = Region("occupancy", mean=mean).site, np.random.default_rng(0)
+    for hour in range(4 * 24):
+        block = site.generate_readings(HOUR_S)
+        if is_faulty := hour % 24 < 8 or not is_daily:
+            block.values["occupancy"][:, 0] = occupancy * generator.normal(1, 0.05, 12)
+            block.values["speed"][:, 0] *= 0.03
+        site.history.add_readings(block)
+        site.now += HOUR_S
+        served = adjust_constant(site.history, site.now, occupancy)
+        flags = served.detector_flags
+        assert not is_faulty or ["a0"] in (flags.get("undecided"), flags.get("implausible"))
+        if is_faulty and "undecided" in flags:
+            assert served.estimates.lower[0, 0] <= site.generate_labels("occupancy")[0]
 
 
 def test_queue_after_a_day_of_diverted_traffic_is_followed():
@@ -133,14 +144,3 @@ def test_first_workday_of_a_new_site_is_not_undecided():
     history = History(create_parameters(target="occupancy"), ids)
     history.add_readings(ReadingBlock(times, ids, {"occupancy": np.float32(values)}))
     assert history.get_detector_flags(MONDAY + 8 * HOUR_S) == {}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FS3: it equals a daily queue")
-def test_loop_that_fails_for_a_part_of_each_day_is_masked():
-    site = Region("occupancy", mean=6).site
-    block = site.generate_readings(3 * DAY_S + 4 * HOUR_S, slice(1), speed=0.03)
-    is_faulty = (block.timestamps - NOON) % DAY_S < 8 * HOUR_S
-    noise = np.random.default_rng(0).normal(1, 0.05, is_faulty.sum())
-    block.values["occupancy"][is_faulty, 0] = 0.7 * noise
-    site.history.add_readings(block)
-    assert np.isnan(site.history.read_means(block.timestamps[-1:])[0, 0])

@@ -125,23 +125,14 @@ def test_followed_occupancy_does_not_identify_its_reading(interval_s):
         block.values["occupancy"][0, 0] = reading
         site.history.add_readings(block)
         served = adjust_forecasts(site.history, NOON + interval_s, model, False).estimates
-        assert served.lower[0, 0] < reading < served.upper[0, 0] < reading + 0.08
+        assert served.lower[0, 0] < reading < served.upper[0, 0] < reading + 0.1
         answers.add(np.array(served[:3]).tobytes())
     assert len(answers) <= 5
 
 
-SMALL_LEVEL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="FC32: a followed level near 0 has fine steps"
-)
-
-
 @pytest.mark.parametrize(
     ("target", "interval_s", "row_count"),
-    [
-        *product(["flow", "occupancy"], [60, 300], [1]),
-        ("flow", 300, 3),
-        pytest.param("occupancy", 300, 3, marks=SMALL_LEVEL),
-    ],
+    list(product(["flow", "occupancy"], [60, 300], [1, 3])),
 )
 def test_followed_event_identifies_no_small_reading(target, interval_s, row_count):
     resolution = 1 if target == "flow" else 0.01

@@ -44,6 +44,21 @@ class Feed:
     def compute_flags(self, *confirmation):
         return self.load_history(*confirmation).get_detector_flags(self.end)
 
+    def compute_flagged_share(self, start, step_s=HOUR_S):
+        """Return the share of the detectors and origins after start with a flag for their level."""
+        values, history = (
+            {"flow": self.flow, "speed": self.speed},
+            History(self.parameters, self.ids),
+        )
+        counts, previous = [], -np.inf
+        for origin in range(start + step_s, self.end + 1, step_s):
+            rows, previous = self.select_rows(previous, origin), origin
+            block = {quantity: item[rows] for quantity, item in values.items()}
+            history.add_readings(ReadingBlock(self.times[rows], tuple(self.ids), block))
+            flags = history.get_detector_flags(origin)
+            counts.append(len({*flags.get("undecided", ()), *flags.get("implausible", ())}))
+        return np.mean(counts) / len(self.ids)
+
     def compute_masked_share(self, start, quantity="flow"):
         end_times = self.times[self.select_rows(start)] + self.parameters.interval_s
         return np.isnan(self.load_history().read_means(end_times, quantity)).mean()
@@ -58,14 +73,14 @@ def compute_commuter_rates(times, first_workday=MONDAY):
     )
 
 
-SILENT_MAJORITY = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="FC4: silent detectors do not count"
-)
+def test_drop_beside_a_silent_majority_is_undecided():
+    feed = Feed(MONDAY, NOON + HOUR_S)
+    feed.flow[feed.select_rows(NOON), :3] //= 3
+    feed.flow[feed.select_rows(feed.end - 3 * HOUR_S), 3:] = np.nan
+    assert feed.compute_flags() == {"undecided": feed.ids[:3], "stale": feed.ids[3:]}
 
 
-@pytest.mark.parametrize(
-    "delay_s", [600, 1800, 3300, pytest.param(3 * HOUR_S, marks=SILENT_MAJORITY)]
-)
+@pytest.mark.parametrize("delay_s", [600, 1800, 3300])
 def test_drop_at_the_detectors_that_report_first_is_no_shift(delay_s):
     feed = Feed(MONDAY, NOON + HOUR_S)
     feed.flow[feed.select_rows(NOON), :3] //= 3
@@ -280,12 +295,13 @@ def create_weekly_feed(detector_count):
     return feed, feed.select_rows(NOON) & is_weekly
 
 
-FEW_SAMPLES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="FY7: a small site's noise excludes no fault"
-)
+def test_weekly_rise_at_a_small_site_is_implausible():
+    feed, is_raised = create_weekly_feed(2)
+    feed.flow[is_raised] = feed.generator.poisson(260, feed.flow[is_raised].shape)
+    assert feed.compute_flags() == {"implausible": feed.ids}
 
 
-@pytest.mark.parametrize("detector_count", [16, 4, pytest.param(2, marks=FEW_SAMPLES)])
+@pytest.mark.parametrize("detector_count", [16, 4])
 def test_moderate_weekly_rise_is_learned(detector_count):
     feed, is_raised = create_weekly_feed(detector_count)
     feed.flow[is_raised] = feed.generator.poisson(260, feed.flow[is_raised].shape)
@@ -317,18 +333,15 @@ def test_multiples_prove_no_wrong_unit_after_estimates_or_a_confirmation(is_conf
     assert feed.compute_flags(feed.ids * is_confirmed, change) == {"undecided": feed.ids}
 
 
-FIRST_WEEK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="FZ8: in the first week it looks like a changed unit"
+@pytest.mark.parametrize(
+    ("start", "flag"), [(MONDAY, "undecided"), (MONDAY + 7 * DAY_S, "implausible")]
 )
-
-
-@pytest.mark.parametrize("start", [MONDAY, pytest.param(MONDAY + 7 * DAY_S, marks=FIRST_WEEK)])
-def test_multiples_prove_no_wrong_unit_after_estimates_on_the_first_day(start):
+def test_estimates_on_the_first_day_let_multiples_prove_a_wrong_unit_for_a_week(start, flag):
     feed = Feed(start, NOON + HOUR_S)
     feed.flow[-12:] = feed.generator.poisson(700, feed.flow[-12:].shape)
     feed.flow *= 3
     feed.flow[:72] += 1
-    assert feed.compute_flags() == {"undecided": feed.ids}
+    assert feed.compute_flags() == {flag: feed.ids}
 
 
 def test_readings_before_the_proof_of_a_wrong_unit_are_hidden_too():
@@ -347,15 +360,15 @@ def create_busy_evening(drop_factor):
     return feed
 
 
-UNSEEN_DROP = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="FT1: a drop to near the typical level is no shift"
-)
+def test_return_from_a_drop_to_near_the_typical_level_is_flagged():
+    assert create_busy_evening(0.3).compute_flagged_share(NOON, 900) == 1
 
 
-@pytest.mark.parametrize("drop_factor", [0, 0.1, 0.25, pytest.param(0.3, marks=UNSEEN_DROP)])
+@pytest.mark.parametrize("drop_factor", [0, 0.1, 0.25])
 def test_return_to_the_level_before_a_drop_is_no_shift(drop_factor):
     feed = create_busy_evening(drop_factor)
-    assert feed.compute_flags() == {}
+    assert feed.compute_flags() == {"undecided": feed.ids}  # twice the usual level, by the envelope
+    assert feed.load_history().get_health(feed.end).get_shift_start() is None
     assert feed.compute_masked_share(NOON + 600) == 0  # the first readings may be spikes
 
 
@@ -407,18 +420,14 @@ def create_long_fault(fault_end, end):
     return feed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LR5: one day type is left")
-def test_masked_level_stays_masked_after_the_reference_days():
-    feed = create_long_fault(np.inf, NOON + 40 * DAY_S)
-    assert feed.compute_masked_share(NOON + 14 * DAY_S) == 1
-    assert feed.load_history().get_screening_report(feed.end).scale_factors
+def test_wrong_level_stays_flagged_after_the_reference_days():
+    assert create_long_fault(np.inf, NOON + 40 * DAY_S).compute_flagged_share(NOON) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LR5, FS6: only a weekend is learned")
-def test_first_workday_after_a_long_fault_is_not_masked():
+def test_masked_readings_after_a_long_fault_are_flagged():
     monday = MONDAY + 42 * DAY_S
     feed = create_long_fault(monday - 40 * HOUR_S, monday + 12 * HOUR_S)
-    assert feed.compute_masked_share(monday) < 0.05
+    assert feed.compute_flagged_share(monday) >= feed.compute_masked_share(monday) - 0.05
 
 
 def create_jam_in_a_wrong_unit(target, jam_start, lowest_factors):
@@ -446,10 +455,10 @@ def test_wrong_unit_of_speeds_that_is_corrected_in_a_jam_ends(lag_s):
     assert feed.compute_masked_share(NOON + DAY_S + 7 * HOUR_S, "speed") == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LR6, LB1: it equals the unit's end")
-def test_jam_at_the_typical_speeds_of_the_right_unit_ends_no_wrong_unit():
-    feed = create_jam_in_a_wrong_unit("speed", NOON + DAY_S, np.full(16, 0.62))
-    assert feed.compute_masked_share(NOON, "speed") == 1
+@pytest.mark.parametrize("target", ["speed", "flow"])
+def test_wrong_unit_stays_flagged_in_a_jam_at_the_typical_speeds_of_the_right_unit(target):
+    feed = create_jam_in_a_wrong_unit(target, NOON + DAY_S, np.full(16, 0.62))
+    assert feed.compute_flagged_share(NOON, 900) == 1
 
 
 @pytest.mark.parametrize(("slow_hours", "masked_share"), [(2, 0), (6, 1)])
@@ -459,11 +468,10 @@ def test_end_of_a_jam_at_a_new_hourly_site_is_no_wrong_unit(slow_hours, masked_s
     assert feed.compute_masked_share(NOON, "speed") == masked_share
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FT2: it equals a change of unit")
-def test_end_of_a_steady_jam_on_the_first_day_is_not_masked():
+def test_end_of_a_steady_jam_on_the_first_day_is_flagged_as_a_wrong_unit():
     feed = Feed(NOON - 6 * HOUR_S, NOON + HOUR_S, 2, target="speed", interval_s=900)
     feed.speed[feed.select_rows(NOON - 2 * HOUR_S, NOON)] /= 1.609
-    assert feed.compute_masked_share(NOON, "speed") == 0
+    assert feed.compute_flags()["implausible"] == feed.ids
 
 
 def test_corrected_unit_of_speeds_ends_although_some_detectors_stay_slow():
@@ -472,17 +480,19 @@ def test_corrected_unit_of_speeds_ends_although_some_detectors_stay_slow():
     for column in range(16):
         feed.speed[feed.select_rows(NOON, NOON + DAY_S + 300 * column), column] *= 1.609
     assert feed.compute_masked_share(NOON, "speed") > 0.9
-    assert feed.compute_flags() == {}
+    assert feed.compute_masked_share(feed.end - HOUR_S, "speed") == 0
+    assert feed.compute_flags() == {"undecided": feed.ids}  # for a day after a long masking
 
 
-@pytest.mark.parametrize(("hour", "flags"), [(0, {"undecided"}), (12, set())])
-def test_lasting_drop_ends_at_a_normal_level_only_in_busy_hours(hour, flags):
+@pytest.mark.parametrize(("hour", "is_shifted"), [(0, True), (12, False)])
+def test_lasting_drop_ends_at_a_normal_level_only_in_busy_hours(hour, is_shifted):
     time = NOON + 3 * DAY_S + (12 + hour) * HOUR_S
     feed = Feed(MONDAY, time + 6 * HOUR_S, 16, compute_commuter_rates, interval_s=900)
     factors = np.exp(np.interp(np.abs(feed.times - time), [0, 3 * HOUR_S], [0, np.log(0.15)]))
     rows = feed.select_rows(NOON)
     feed.flow[rows] = feed.generator.binomial(feed.flow[rows].astype(int), factors[rows, None])
-    assert feed.compute_flags().keys() == flags
+    assert feed.compute_flags().keys() == {"undecided"}
+    assert bool(feed.load_history().get_health(feed.end).get_shift_start()) == is_shifted
 
 
 def test_drop_that_deepens_on_its_first_day_is_not_accepted():
@@ -493,25 +503,24 @@ def test_drop_that_deepens_on_its_first_day_is_not_accepted():
     assert feed.compute_flags() == {"undecided": feed.ids}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FS7: it equals the end of a jam")
 @pytest.mark.parametrize("is_daily", [True, False])
-def test_wrong_unit_of_speeds_that_begins_in_a_jam_is_masked(is_daily):
+def test_wrong_unit_of_speeds_that_begins_in_a_jam_is_flagged_once_the_jam_clears(is_daily):
     feed = Feed(MONDAY, NOON + 6 * HOUR_S, target="speed")
     ages_s = (feed.times - NOON + DAY_S // 2) % DAY_S - DAY_S // 2
     factors = np.interp(np.abs(ages_s), [2 * HOUR_S, 4 * HOUR_S], [0.5, 1])
     rows = feed.select_rows(MONDAY if is_daily else NOON - 4 * HOUR_S)
     feed.speed[rows, :12] *= factors[rows, None]
     feed.speed[feed.select_rows(NOON)] *= 1.609
-    assert feed.compute_masked_share(NOON, "speed") == 1
+    assert feed.compute_flagged_share(NOON + 3 * HOUR_S) == 1
+    assert feed.compute_flagged_share(NOON) > 0.6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LR5: it equals the fault's end")
-def test_brief_drop_ends_no_wrong_scale_under_4():
+def test_wrong_scale_under_4_stays_flagged_after_a_brief_drop():
     feed = Feed(MONDAY, NOON + 3 * DAY_S, interval_s=900)
     factors = np.interp(feed.times - NOON - DAY_S, [-900, 0, 6 * HOUR_S], [3.7, 1.5, 3.7])
     rows = feed.select_rows(NOON)
     feed.flow[rows] = np.round(feed.flow[rows] * factors[rows, None])
-    assert feed.compute_masked_share(NOON + 2 * DAY_S) == 1
+    assert feed.compute_flagged_share(NOON) == 1
 
 
 def test_quiet_sunday_night_ends_no_wrong_scale():

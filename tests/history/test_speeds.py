@@ -17,13 +17,14 @@ from tests.history.test_disruptions import Region
 from tests.history.test_shift_evidence import Feed
 
 
+@pytest.mark.parametrize("placeholder", [0, 50, np.nan])
 @pytest.mark.parametrize("target", ["flow", "speed"])
-def test_zero_speed_of_an_empty_interval_is_missing(target):
+def test_speed_of_an_empty_interval_is_missing(target, placeholder):
     def compute_rates(times):
         return np.interp(np.abs(times % DAY_S / HOUR_S - 12), [2, 6], [0.6, 20])
 
     feed = Feed(NOON - 4 * DAY_S, NOON, 12, compute_rates, interval_s=60, target=target)
-    feed.speed[feed.flow == 0] = 0
+    feed.speed[feed.flow == 0] = placeholder
     history = feed.load_history()
     speeds = history.read_means(feed.times, "speed")
     assert (np.nanmin(speeds) > 85, np.isnan(speeds).mean() < 0.02) == (True, True)
@@ -31,9 +32,10 @@ def test_zero_speed_of_an_empty_interval_is_missing(target):
     assert target == "flow" or np.nanmin(history.read_actuals(feed.times)) > 85
 
 
-def test_empty_intervals_show_a_closure_at_a_speed_site():
+@pytest.mark.parametrize("speed", [0, np.nan])
+def test_empty_intervals_show_a_closure_at_a_speed_site(speed):
     region = Region("speed")
-    region.feed(2700, is_shared=False, columns=slice(4), speed=0, flow=0)
+    region.feed(2700, is_shared=False, columns=slice(4), speed=speed, flow=0)
     assert region.predict().detector_flags == {"closed": list(region.site.ids[:4])}
 
 
@@ -68,7 +70,16 @@ def test_steady_speed_in_a_queue_is_followed(occupancy):
     block = site.generate_readings(3000, columns=slice(2, 5), speed=0.1, occupancy=occupancy)
     block.values["speed"][:, 3] = 10
     site.history.add_readings(block)
-    assert site.history.get_detector_flags(NOON + 3000) == {}
+    assert site.history.get_detector_flags(NOON + 3000) == {"undecided": ["a3"]}
+    assert site.history.read_means(np.array([NOON + 3000]), "speed")[0, 3] == 10
+
+
+def test_corrected_flow_leaves_no_speed_of_0():
+    history, times = History(create_parameters(target="speed"), "a"), np.array([NOON])
+    for values in ({"flow": 0, "speed": 0}, {"flow": 5}):
+        block = ReadingBlock(times, ("a",), {x: np.float32([[y]]) for x, y in values.items()})
+        history.add_readings(block)
+        assert np.isnan(history.read_means(times + 300)).all()
 
 
 def test_masked_speed_is_confirmed_from_its_start():
@@ -87,9 +98,15 @@ def test_queue_with_one_steady_speed_at_adjacent_detectors_is_followed():
     assert_allclose(site.history.read_means(np.array([NOON + 3000]), "speed")[0, 2:5], 10)
 
 
-NO_OCCUPANCY = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="FY6: flow and speed alone equal those of a queue"
-)
+@pytest.mark.parametrize("delay_s", [0, 900])
+@pytest.mark.parametrize("duration_s", [3000, 5 * HOUR_S])
+def test_adjacent_stuck_speeds_that_pass_as_a_queue_are_undecided(duration_s, delay_s):
+    site = Region().site
+    block = site.generate_readings(duration_s, occupancy=np.nan)
+    block.values["speed"][:, 3:5] = 10
+    site.history.add_readings(block)
+    flags = site.history.get_detector_flags(NOON + duration_s + delay_s)
+    assert (flags["undecided"], flags.keys() - {"stale"}) == (["a3", "a4"], {"undecided"})
 
 
 @pytest.mark.parametrize(
@@ -97,7 +114,6 @@ NO_OCCUPANCY = pytest.mark.xfail(
     [
         *product(["flow", "occupancy"], [1], [3000, 2 * DAY_S, 30 * DAY_S]),
         *product(["flow"], [np.nan], [7 * HOUR_S, 2 * DAY_S, 30 * DAY_S]),
-        pytest.param("flow", np.nan, 3000, marks=NO_OCCUPANCY),
     ],
 )
 def test_adjacent_stuck_speeds_are_no_queue(target, occupancy, duration_s):
@@ -108,21 +124,18 @@ def test_adjacent_stuck_speeds_are_no_queue(target, occupancy, duration_s):
     assert site.history.get_detector_flags(NOON + duration_s) == {"stuck": ["a3", "a4"]}
 
 
-ABRUPT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="FX6: without occupancies it equals a stuck sensor"
-)
-
-
 @pytest.mark.parametrize(
-    ("occupancy", "first_speed"),
-    [(2, 65), (np.nan, 65), (2, 50), pytest.param(np.nan, 50, marks=ABRUPT)],
+    ("occupancy", "first_speed", "flag"),
+    [(2, 65, "undecided"), (np.nan, 65, "undecided"), (2, 50, "undecided"), (np.nan, 50, "stuck")],
 )
-def test_steady_speed_of_a_queue_at_one_detector_is_followed(occupancy, first_speed):
+def test_steady_speed_at_one_detector_is_followed_only_in_a_queue(occupancy, first_speed, flag):
     site = Region().site
     block = site.generate_readings(3000, columns=[3], occupancy=occupancy)
     block.values["speed"][:, 3] = 2 * [first_speed] + 8 * [50]
     site.history.add_readings(block)
-    assert site.history.get_detector_flags(NOON + 3000) == {}
+    assert site.history.get_detector_flags(NOON + 3000) == {flag: ["a3"]}
+    speed = site.history.read_means(np.array([NOON + 3000]), "speed")[0, 3]
+    assert np.isnan(speed) if flag == "stuck" else speed == 50
 
 
 def test_shift_of_speed_omits_a_majority_without_speeds():
@@ -173,7 +186,8 @@ def test_steady_queue_after_an_outage_is_followed():
     block = site.generate_readings(3000, occupancy=np.nan)
     block.values["speed"][:, 2:5] = 10
     site.history.add_readings(block)
-    assert site.history.get_detector_flags(site.now + 3000) == {}
+    assert site.history.get_detector_flags(site.now + 3000) == {"undecided": ["a2", "a3", "a4"]}
+    assert_allclose(site.history.read_means(np.array([site.now + 3000]), "speed")[0, 2:5], 10)
 
 
 @pytest.mark.parametrize("other_day_count", [0, 200])
@@ -186,3 +200,16 @@ def test_new_detector_in_a_long_window_has_a_free_flow_speed(other_day_count):
         history = History(create_parameters(target="speed", history_days=366), "ab")
         history.add_readings(ReadingBlock(times, ("a", "b"), {"speed": speeds}))
         assert_allclose(compute_free_flow_speeds(history.sample_window("speed")), 102, atol=2)
+
+
+@pytest.mark.parametrize("target", ["flow", "speed"])
+@pytest.mark.parametrize("factor", [0.2, 0.5, 0.72])
+def test_congestion_follows_the_speed_of_a_declared_event(target, factor):
+    region = Region(target)
+    region.site.declare("event", slice(4), NOON, NOON + DAY_S)
+    region.site.feed(HOUR_S, columns=slice(4), speed=factor)
+    served = region.predict(uses_neighbor=False)
+    assert_allclose(served.speed[:4, 0], 100 * factor, atol=5)
+    assert ((served.congestion[:4] > 0.5) == (factor < 0.6)).all()
+    assert factor > 0.2 or served.congestion[:4].min() > 0.99
+    assert served.congestion[8:].max() < 0.2

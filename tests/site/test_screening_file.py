@@ -34,7 +34,7 @@ def save_screening_file(directory):
 
 
 def read_former_file(version):
-    """Return what save_screening_file wrote in release 0.4.0 or 0.5.0."""
+    """Return what save_screening_file wrote in release 0.4.0, 0.5.0 or 0.6.0."""
     path = Path(__file__).with_name(f"screening-version-{version}.msgpack.gz")
     return gzip.decompress(path.read_bytes())
 
@@ -56,11 +56,43 @@ def test_file_outlasts_a_rewrite_and_a_change_of_detectors(tmp_path, monkeypatch
     assert load_masked_ids(tmp_path, detector_ids) == detector_ids
 
 
-@pytest.mark.parametrize("version", [4, 5])
+@pytest.mark.parametrize("version", [4, 5, 6])
 def test_former_version_is_migrated(tmp_path, version):
     (tmp_path / SCREENING_FILE).write_bytes(read_former_file(version))
     assert load_masked_ids(tmp_path) == list("abcd")
     assert load_masked_ids(tmp_path, "abc") == list("abc")
+
+
+def generate_doubled_flows():
+    """Return 19 days of 2 detectors, whose flows double after 10 days. `b` doubled before too."""
+    rates = np.full((19 * 288, 2), 200)
+    rates[10 * 288 :, 0] = rates[2 * 288 :, 1] = 400
+    return np.random.default_rng(0).poisson(rates)
+
+
+def save_doubled_file(directory):
+    history, start = History(PARAMETERS, "ab"), datetime.fromtimestamp(NOON - 17 * 86400, UTC)
+    history.set_annotations(
+        [Annotation(id="", kind="confirmed_level", detectors=("b",), start=start)]
+    )
+    add_flows(history, NOON - 7 * 86400, generate_doubled_flows()[: 12 * 288])
+    with closing(ReadingStore(directory, PARAMETERS.interval_s)) as store:
+        ScreeningFile(directory, store).save_if_changed(history)
+
+
+@pytest.mark.parametrize("is_former", [False, True])
+def test_envelope_outlasts_an_upgrade_and_restarts(tmp_path, is_former):
+    save_doubled_file(tmp_path)
+    if is_former:  # what save_doubled_file wrote in release 0.6.0
+        (tmp_path / SCREENING_FILE).write_bytes(read_former_file("6-doubled"))
+    for day in range(12, 20):
+        history, end = History(PARAMETERS, "ab"), NOON - (19 - day) * 86400
+        with closing(ReadingStore(tmp_path, PARAMETERS.interval_s)) as store:
+            screening_file = ScreeningFile(tmp_path, store)
+            screening_file.restore_history(history)
+            add_flows(history, end, generate_doubled_flows()[(day - 3) * 288 : day * 288])
+            screening_file.save_if_changed(history)
+        assert history.get_detector_flags(end) == {"undecided": ["a"]}
 
 
 def test_damaged_file_is_ignored(tmp_path):

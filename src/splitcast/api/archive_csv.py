@@ -69,7 +69,11 @@ class CsvEncoder:
         return _encode_table(header, list_rows())
 
     def encode_series(
-        self, detector_id: str, columns: Mapping[str, Mapping[int, float]], spans: Sequence[Span]
+        self,
+        detector_id: str,
+        columns: Mapping[str, Mapping[int, float]],
+        spans: Sequence[Span],
+        unscreened_until: int | None,
     ) -> bytes:
         """Return a row per time. `columns` has each column's values by the time they are for."""
         annotations = [
@@ -80,7 +84,7 @@ class CsvEncoder:
             if item.end and detector_id in item.detectors
         ]
         header = ["timestamp", "local_time", "detector_id", "name", *columns, "unit"]
-        header += ["suspect", "annotation", "note"]
+        header += ["suspect", "annotation", "note", "unscreened"]
 
         def format_row(time: int) -> list[str]:
             applying = [item for start, end, item in annotations if start < time <= end]
@@ -93,6 +97,7 @@ class CsvEncoder:
                 " ".join(span.cause for span in spans if span.start < time <= span.end),
                 " ".join(item.kind for item in applying),
                 escape_formula("; ".join(item.note for item in applying if item.note)),
+                "true" if time in columns["actual"] and time <= (unscreened_until or 0) else "",
             ]
 
         return _encode_table(header, map(format_row, sorted(set().union(*columns.values()))))

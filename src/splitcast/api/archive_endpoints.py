@@ -94,6 +94,13 @@ class Series(Struct):
     forecasts: Annotated[
         dict[str, Points], describe("By horizon in minutes: [the end of the predicted mean, value]")
     ]
+    unscreened_until: Annotated[
+        int | None,
+        describe(
+            "The time of the last actual value from before the screened window, which may be in a "
+            "wrong unit; null if there is none"
+        ),
+    ]
 
 
 def get_archive_page(call: Call) -> ArchivePage | bytes:
@@ -144,11 +151,13 @@ def get_series(call: Call) -> Series | bytes:
     interval_s = history.grid.interval_s
     if end - start > (limit_s := max(MAX_ORIGIN_COUNT * interval_s, MIN_SERIES_LIMIT_S)):
         raise InputError(f"start and end are more than {limit_s // interval_s} intervals apart")
-    actuals, spans = _read_actuals(call, query.detector, start, end)
+    window_start = get_window_start(history)
+    actuals, spans = _read_actuals(call, query.detector, start, end, window_start)
+    unscreened_times = (key for key, _ in actuals if key - history.grid.bin_s < window_start)
+    unscreened_until = max(unscreened_times, default=None)
     if query.format == "json":
-        return Series(
-            query.detector, actuals, spans, _read_points(call, query.detector, start, end)
-        )
+        forecasts = _read_points(call, query.detector, start, end)
+        return Series(query.detector, actuals, spans, forecasts, unscreened_until)
     # A row's forecasts are those made for its time, so their origins can precede the range.
     forecasts = _read_points(call, query.detector, start - history.grid.label_ends_s.item(-1), end)
     last_time = _parse_time(call, "end", query.end) if query.end else np.inf
@@ -157,7 +166,7 @@ def get_series(call: Call) -> Series | bytes:
         for horizon, points in forecasts.items()
     }
     encoder = CsvEncoder(call.backend.configuration, query.units == "display")
-    return encoder.encode_series(query.detector, columns, spans)
+    return encoder.encode_series(query.detector, columns, spans, unscreened_until)
 
 
 def get_gain_report(call: Call) -> GainReport | bytes:
@@ -222,14 +231,16 @@ def _read_points(call: Call, detector_id: str, start: int, end: int) -> dict[str
     return points
 
 
-def _read_actuals(call: Call, detector_id: str, start: int, end: int) -> tuple[Points, list[Span]]:
+def _read_actuals(
+    call: Call, detector_id: str, start: int, end: int, window_start: int
+) -> tuple[Points, list[Span]]:
     """Return the actual values and the suspect spans in [start, end)."""
     history, configuration = call.backend.get_history(), call.backend.configuration
     interval_s, bin_s = history.grid.interval_s, history.grid.bin_s
     times = np.arange(max(start + -start % interval_s, interval_s), end, interval_s)
     values = history.read_actuals(times, detector_id)[:, 0].astype(np.float64)
     spans = history.get_suspect_spans(detector_id, start, end)
-    if start - bin_s < (window_start := get_window_start(history)):
+    if start - bin_s < window_start:
         stored = screen_stored_readings(
             history,
             call.backend.read_blocks,

@@ -9,12 +9,19 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, replace_nan, round_geometrically
+from splitcast.history.arrays import (
+    Booleans,
+    Floats,
+    average_present,
+    replace_nan,
+    round_geometrically,
+)
 from splitcast.history.baselines import (
     MAX_SERVED_BIN_SHARE,
     compute_typical,
     get_full_occupancy,
     get_reading_grid,
+    read_rounded_means,
     round_readings,
     round_served_values,
 )
@@ -30,7 +37,7 @@ RECOVERY_WIDENING = 0.15  # of the interval, in the hour after a disruption
 MAX_OUTAGE_FACTOR = 1.15  # by which the neighbors may move a whole site in an outage without a flag
 MIN_CHANGE_COUNT = 10  # between consecutive bins, to measure a disruption's noise
 MIN_NOISE_SHARE = 0.15  # of the usual noise
-MIN_STEP_NOISE = 0.5  # times the step of a rounded level, so that its interval covers that step
+MIN_STEP_NOISE = 0.75  # times the step of a rounded reading, so that the interval covers its error
 # The resolutions of bounds, as factors. Exact ones would reveal readings to a read token.
 NOISE_RESOLUTION, TYPICAL_RESOLUTION = 1.1, 1.06
 INTERVAL_SHARE, INTERVAL_DEVIATIONS = 0.8, 1.28  # of a normal distribution
@@ -53,6 +60,7 @@ class Adjusted(NamedTuple):
     estimates: Estimates
     detector_flags: dict[str, list[str]]
     overridden: list[Quantity]  # of which the whole site's values are not the model's
+    is_speed_followed: Booleans  # [D, 1] the speed is not the model's
 
 
 def adjust_forecasts(
@@ -79,19 +87,24 @@ def adjust_forecasts(
         widening = health.is_recovering[:, None] * np.float32(RECOVERY_WIDENING)
         lower = np.maximum(lower - widening * (values - lower), 0)
         upper = upper + widening * (upper - values)
+    is_speed_followed = np.zeros((len(values), 1), np.bool_)
     for quantity, disruption in health.disruptions.items():
         followed, is_followed, noise = _follow_readings(history, health, quantity, disruption)
+        if quantity == "speed":
+            is_speed_followed = is_followed
         if quantity != target:
             speed = None if speed is None else np.where(is_followed, followed, speed)
             continue
-        bounds = _compute_bounds(
-            followed, noise, DRIFTS * (SPEED_DRIFT if target == "speed" else 1)
-        )
+        bounds = _compute_bounds(followed, noise, target)
         is_open = disruption.may_have_ended | (disruption.may_be_wrong & (not is_shared))
         typical = _compute_typical_bounds(history, origin) if is_open.any() else np.float32(np.nan)
         values = np.where(is_followed, followed, values)
         lower = np.where(is_followed, np.fmin(bounds[0], np.where(is_open, typical, np.nan)), lower)
         upper = np.where(is_followed, np.fmax(bounds[1], np.where(is_open, typical, np.nan)), upper)
+    if (is_deviating := health.is_deviating[0, :, None]).any():
+        bounds = _compute_deviation_bounds(history, health)
+        lower = np.where(is_deviating, np.fmin(lower, bounds[0]), lower)
+        upper = np.where(is_deviating, np.fmax(upper, bounds[1]), upper)
     if (shares := health.open_shares) is not None:
         speed_factors = np.where(shares > 0, np.float32(1), np.float32(np.nan))
         shares = speed_factors if target == "speed" else shares
@@ -111,7 +124,7 @@ def adjust_forecasts(
             speed = np.where(is_standstill.T, np.float32(np.nan), speed)
     estimates = Estimates(values, lower, upper, values if target == "speed" else speed)
     overridden = [name for name, item in health.disruptions.items() if item.is_site_wide]
-    return Adjusted(estimates, flags, overridden)
+    return Adjusted(estimates, flags, overridden, is_speed_followed)
 
 
 def _compute_typical_bounds(history: History, origin: int) -> Floats:
@@ -123,17 +136,36 @@ def _compute_typical_bounds(history: History, origin: int) -> Floats:
     return round_geometrically(np.ascontiguousarray(typical.T), TYPICAL_RESOLUTION)
 
 
+def _compute_deviation_bounds(history: History, health: FeedHealth) -> tuple[Floats, Floats]:
+    """Return [D, 3] twice: an interval with both the envelope's range and the newest level.
+
+    Each of those can be a single reading, so it is rounded before anything is computed from it.
+    """
+    grid, target = history.grid, history.parameters.target
+    hours = grid.get_local_hours(health.origin + grid.label_ends_s - 1)
+    low, high = (
+        round_readings(history, x, target) for x in health.envelope.get_target_range(hours)
+    )
+    end_times = health.readings_end - grid.bin_s * np.arange(2)
+    recent = average_present(read_rounded_means(history, end_times, target))[:, None]
+    noise = round_geometrically(health.noise, NOISE_RESOLUTION)[:, None]
+    lower = _compute_bounds(np.fmin(low, recent), noise, target)[0]
+    upper = _compute_bounds(np.fmax(high, recent), noise, target)[1]
+    return lower.astype(np.float32), upper.astype(np.float32)
+
+
 def _follow_readings(
     history: History, health: FeedHealth, quantity: Quantity, disruption: Disruption
 ) -> tuple[Floats, Booleans, Floats]:
     """Return the forecasts [D, 3], where to serve them, and the noise [D, 1 or 3]."""
     grid = history.grid
     end_times = health.readings_end - grid.bin_s * np.arange(len(BIN_WEIGHTS))
-    means = history.read_means(end_times, quantity)
+    # A read token gets the forecast, so nothing in it is computed from an exact recent reading.
+    means = read_rounded_means(history, end_times, quantity)
     stop_row = health.readings_end // grid.interval_s
     row_counts = (stop_row - disruption.first_rows).clip(1, grid.rows_per_bin)
     if (row_counts < grid.rows_per_bin).any():
-        means[0] = history.read_partial_bin(int(end_times[0]), disruption.first_rows, quantity)
+        means[0] = read_rounded_means(history, end_times[0], quantity, disruption.first_rows)
     is_used = (end_times[:, None] - grid.bin_s) // grid.interval_s >= disruption.first_rows
     is_used[0] = True
     weights = BIN_WEIGHTS[:, None] * (is_used & (means >= 0))
@@ -162,14 +194,10 @@ def _follow_readings(
         share = _measure_noise(residuals[:, is_followed], health.noise[is_followed])
         noise = (share or 1 / np.sqrt(row_counts, dtype=np.float32)) * health.noise
         noise = round_geometrically(noise, NOISE_RESOLUTION)
-        # A read token gets the forecast, from which an exact level would reveal the readings.
-        if quantity == "speed":
-            recent = round_readings(history, recent, quantity)
-        else:
+        if quantity != "speed":
             reading_shares = weights.max(axis=0) / total_weights / row_counts.astype(np.float32)
-            step = np.fmax(noise / 2**0.5, get_reading_grid(history, quantity)[0] * reading_shares)
-            noise = np.maximum(noise, MIN_STEP_NOISE * step)
-            recent = np.square(np.rint(np.sqrt(recent) / step) * step)
+            step = get_reading_grid(history, quantity)[0]
+            noise = np.fmax(noise, MIN_STEP_NOISE * step * np.sqrt(reading_shares))
         # An event's visitors add to the usual traffic. Any other change scales it.
         factors = np.where(disruption.is_declared | (usual == 0), 1, np.inf)
         factors = np.minimum(replace_nan(recent / usual, 1), factors)
@@ -201,6 +229,7 @@ def _measure_noise(residuals: Floats, usual_noise: Floats) -> float | None:
     return max(float(np.quantile(changes, INTERVAL_SHARE)) / INTERVAL_DEVIATIONS, MIN_NOISE_SHARE)
 
 
-def _compute_bounds(values: Floats, noise: Floats, drifts: Floats) -> tuple[Floats, Floats]:
+def _compute_bounds(values: Floats, noise: Floats, quantity: Quantity) -> tuple[Floats, Floats]:
+    drifts = DRIFTS * np.float32(SPEED_DRIFT if quantity == "speed" else 1)
     roots, widths = np.sqrt(values), np.sqrt(np.square(NOISE_FACTOR * noise) + drifts**2 * values)
     return np.square(np.maximum(roots - widths, 0)), np.square(roots + widths)

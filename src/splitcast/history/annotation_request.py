@@ -26,7 +26,7 @@ class AnnotationRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields
     ]
     detectors: Annotated[
         tuple[str, ...],
-        Meta(description="For confirmed_level, by default the implausible or shifted"),
+        Meta(description="For confirmed_level, by default those whose level is flagged"),
     ] = ()
     start: Annotated[
         str | None,
@@ -64,9 +64,14 @@ def plan_annotation(
         shift_start = history.get_health(data_end).get_shift_start()
         if shift_start is not None:
             detectors = detectors or history.detector_ids
+        is_deviating = history.get_health(data_end).get_deviation_starts() <= data_end
         detectors = detectors or tuple(flags.get("implausible", ()))
+        detectors = detectors or tuple(compress(history.detector_ids, is_deviating))
         if not detectors:
-            raise InputError("no detector is flagged implausible; name the detectors to confirm")
+            raise InputError(
+                "no detector is flagged implausible or has left its envelope; name the detectors "
+                "to confirm"
+            )
         groups = (
             {start: detectors} if start else _group_by_level_start(history, detectors, data_end)
         )
@@ -124,11 +129,15 @@ def _group_by_level_start(
         flags = history.get_detector_flags(end)
         masked_ids = {*flags.get("implausible", ()), *flags.get("stuck", ())}
         masked_ids.update(compress(history.detector_ids, history.get_health(end).is_closed))
+        deviation_starts = history.get_health(end).get_deviation_starts().tolist()
+        deviations = dict(zip(history.detector_ids, deviation_starts, strict=True))
         for name in detector_ids:
             start = None if name in masked_ids else history.find_confirmation_time(name)
             starts = {start or _find_level_start(history, name, end)}
             if speed_start := history.find_speed_fault_start(name):
                 starts = starts - {end} | {speed_start}
+            if name not in masked_ids and deviations[name] <= end:
+                starts = {deviations[name]}
             for start in starts:
                 groups[start] = (*groups.get(start, ()), name)
     return {datetime.fromtimestamp(start, UTC): names for start, names in groups.items()}

@@ -37,6 +37,7 @@ UNSMOOTHED_STEP_FACTOR = 3  # the values of consecutive days then differ by a si
 # A step spans several whole readings: 6 of 100 vehicles, 3 km/h or mph, 4 of 10%.
 READING_GRIDS = {"flow": (0.3, 0.5), "speed": (3.0, 1.0), "occupancy": (0.06, 0.5)}
 MIN_WHOLE_STEP = 3  # vehicles or percent
+MAX_TYPICAL_ERROR = 0.05  # relative, from rounding an occupancy
 MIN_MATURE_DAYS, MATURE_RESOLUTION = 4, 1.02
 # At this multiple of the readings' resolution, a fine step spans several values of a smoothed day.
 MIN_RESOLUTION_RATIO = 25
@@ -149,7 +150,8 @@ def predict_typical(history: History, origin: int) -> Floats:
     values = round_served_values(history, values, history.parameters.target)
     if history.parameters.target != "occupancy":
         return values
-    # Those steps are coarse for a small occupancy. Several days or many digits allow finer ones.
+    # Those steps are too coarse for a small occupancy. Many days or digits allow finer ones.
+    values[np.sqrt(values) * MAX_TYPICAL_ERROR < _get_served_step(history, "occupancy")] = np.nan
     mature = compute_values(min_day_count=MIN_MATURE_DAYS).T.copy()
     exponent = UNSMOOTHED_STEP_FACTOR if history.grid.bin_s > MAX_SMOOTHING_S else 1
     mature = round_geometrically(mature, MATURE_RESOLUTION**exponent)
@@ -164,17 +166,21 @@ def round_served_values(
     With few days of history, an exact typical value is a known filter of readings that have few
     digits, which a client could invert.
     """
-    grid, steps = history.grid, SERVED_ROOT_STEPS[quantity] * step_factors
-    if quantity == "occupancy":
-        steps *= get_full_occupancy(history) ** 0.5
-    if grid.bin_s > MAX_SMOOTHING_S:
-        steps *= UNSMOOTHED_STEP_FACTOR
+    grid, steps = history.grid, _get_served_step(history, quantity) * step_factors
     rounded: Floats = np.square(np.rint(np.sqrt(values) / steps) * steps)
     if quantity == "flow":
         np.divide(np.rint(rounded * grid.rows_per_bin), grid.rows_per_bin, rounded)
     elif quantity == "occupancy":
         np.minimum(rounded, get_full_occupancy(history), out=rounded)
     return rounded
+
+
+def _get_served_step(history: History, quantity: Quantity) -> float:
+    """Return the resolution of a served value's square root."""
+    step = SERVED_ROOT_STEPS[quantity]
+    if quantity == "occupancy":
+        step *= get_full_occupancy(history) ** 0.5
+    return step * (UNSMOOTHED_STEP_FACTOR if history.grid.bin_s > MAX_SMOOTHING_S else 1)
 
 
 def get_reading_grid(history: History, quantity: Quantity) -> tuple[float, float]:
@@ -207,13 +213,19 @@ def round_readings(
     return np.where(is_small, values, (np.abs(indices) * step) ** (1 / exponent) * (values > 0))
 
 
-def read_rounded_means(history: History, end_times: Integers, quantity: Quantity) -> Floats:
-    """Like History.read_means, but each reading is rounded once, to the same value in any bin."""
+def read_rounded_means(
+    history: History, end_times: Integers, quantity: Quantity, first_rows: Integers | int = 0
+) -> Floats:
+    """Like History.read_means, but each reading is rounded once, to the same value in any bin.
+
+    The rows before first_rows [D] count as missing.
+    """
     grid = history.grid
     rows = np.add.outer(-np.arange(grid.rows_per_bin), end_times // grid.interval_s - 1)
     # Each row has its own grid, so that the rounding errors of a steady level cancel out.
     offsets = (rows[..., None] * _GOLDEN_RATIO % 1).astype(np.float32)
     readings = history.read_usable_rows(rows, quantity)
+    readings[np.broadcast_to(rows[..., None] < first_rows, readings.shape)] = np.nan
     return average_present(round_readings(history, readings, quantity, offsets))
 
 

@@ -10,11 +10,13 @@ import numpy as np
 from splitcast.history.arrays import Booleans, Floats, Integers
 from splitcast.history.periods import compute_closed_shares, find_period_starts, mark_periods
 from splitcast.history.reports import ScreeningReport, build_report
+from splitcast.history.ring import NO_ROW
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.causes import Cause, Causes
 from splitcast.history.screening.occupancy import find_undecided_columns
 from splitcast.history.screening.rules import UNKNOWN_NOISE
 from splitcast.history.screening.shifts import Shift
+from splitcast.history.screening.speeds import count_stuck_rows, find_steady_queues
 from splitcast.history.time_grid import DAY_S, HOUR_S
 from splitcast.region.manifest import Quantity
 
@@ -86,6 +88,10 @@ class FeedHealth:
             newest_speed = _find_newest_causes(speed_causes[::-1], has_speed[::-1])
             self._flags["stuck"] |= newest_speed == Cause.STUCK
             self._flags["implausible"] |= newest_speed == Cause.EXCESS
+        self.envelope = screener.state.envelope
+        # [2, D] The target, and speed beside it, have left the envelope within a day.
+        self.is_deviating: Booleans = origin < self.envelope.deviation_ends
+        self._flags["undecided"] |= self._find_steady_queues()
         # [D] The hour before the origin has readings of a disruption, which the model does not see.
         self.is_recovering: Booleans | None = None
         if causes.any():
@@ -102,6 +108,7 @@ class FeedHealth:
         if screener.periods or shifts:
             self._add_disruptions(shifts, self._stop_row + np.arange(hour_rows))
             self._flags["undeclared"] = is_closed & self._flags["planned"]
+        self._flags["undecided"] |= self.is_deviating.any(axis=0) & ~self._flags["implausible"]
         self.is_closed: Booleans = is_closed  # [D] by the readings, and without a declaration
         is_restricted = is_closed | self.may_be_closed | self._flags["no_readings"]
         if is_restricted.any() or self.open_shares is not None:
@@ -151,6 +158,23 @@ class FeedHealth:
         assert reference is not None
         noise = reference.noise[self.origin % DAY_S // HOUR_S]
         return np.where(noise >= 0, noise, np.float32(UNKNOWN_NOISE))
+
+    def get_deviation_starts(self) -> Integers:
+        """Return [D]: the Unix time at which a detector left its envelope, or NO_ROW."""
+        return np.asarray(
+            self.envelope.deviation_starts.min(axis=0, where=self.is_deviating, initial=NO_ROW)
+        )
+
+    def _find_steady_queues(self) -> Booleans:
+        """Return [D]: the speeds beside another target that would be stuck, but for a queue."""
+        readings, reference = self._readings, self._readings.screener.state.reference
+        if reference is None or readings.target == "speed" or "speed" not in readings.means:
+            return np.zeros_like(self.may_be_closed)
+        interval_s = readings.grid.interval_s
+        rows = range(self._stop_row - 2 * count_stuck_rows(interval_s) - 1, self._stop_row)
+        speeds = readings.read_outside_closures("speed", rows)
+        is_steady = find_steady_queues(speeds[::-1], reference.free_speed[0], interval_s)
+        return is_steady & ~self._flags["stuck"]
 
     def _add_disruptions(self, shifts: dict[Quantity, Shift], next_rows: Integers) -> None:
         readings, flags, width = self._readings, self._flags, len(self.may_be_closed)

@@ -6,7 +6,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, Integers, average_present
+from splitcast.history.arrays import Booleans, Floats, Integers
 from splitcast.history.feed_health import FeedHealth
 from splitcast.history.periods import Period, mark_periods, resolve_annotations, resolve_exclusions
 from splitcast.history.reports import ScreeningReport, Span, find_flag_start, find_suspect_spans
@@ -158,14 +158,6 @@ class History:
         means = ring.read_rows(end_times // self.grid.interval_s - 1)
         return means.astype(np.float32, copy=False)
 
-    def read_partial_bin(self, end_time: int, first_rows: Integers, quantity: Quantity) -> Floats:
-        """Return [D]: like read_means, but without the rows before first_rows [D]."""
-        stop = end_time // self.grid.interval_s
-        rows = range(stop - self.grid.rows_per_bin, stop)
-        values = self._readings.read_usable_values(rows, [quantity])[:, 0]
-        values[np.array(rows)[:, None] < first_rows] = np.nan
-        return average_present(values)
-
     def read_usable_rows(self, rows: Integers, quantity: Quantity) -> Floats:
         """Return [*rows.shape, D]: the readings that read_means averages, and otherwise NaN."""
         return self._readings.read_usable_rows(rows, quantity)
@@ -245,6 +237,7 @@ class History:
         if not {*flags.get("undecided", ())}.isdisjoint(served_flags.get("disrupted", ())):
             flags = self.get_detector_flags(origin, is_shared=True)
         shift_start = self.get_health(origin).get_shift_start()
+        deviation_starts = self.get_health(origin).get_deviation_starts()
         starts: dict[str, dict[str, int]] = {}
         for flag in READING_FLAGS:
             for detector_id in flags.get(flag, ()):
@@ -253,6 +246,8 @@ class History:
                     if flag in ("stuck", "implausible"):
                         start = min(start, self.find_speed_fault_start(detector_id) or start)
                     start = min(start, shift_start or start) if flag in SHIFT_FLAGS else start
+                    if flag == "undecided":
+                        start = min(start, deviation_starts.item(self._columns[detector_id]))
                     starts.setdefault(flag, {})[detector_id] = start
         return starts
 

@@ -63,6 +63,7 @@ class ScreenedReadings:
             self.update_means()  # before rows that wait for screening expire
         first_row, last_row = int(rows[0]), int(rows[-1])
         span = range(first_row, last_row + 1) if last_row - first_row == len(rows) - 1 else rows
+        was_empty = find_empty_intervals(self._readings, span) if self.target == "speed" else None
         for quantity, update in values.items():
             is_present = update >= 0
             if quantity not in self.means and is_present.any():
@@ -80,6 +81,11 @@ class ScreenedReadings:
             ring.write_rows(span, update)
         for ring in self._readings.values():
             ring.advance_to(last_row)
+        if was_empty is not None:  # the rules expect a speed of 0 in an empty interval, sent or not
+            speeds = self.targets.read_rows(span)
+            speeds[was_empty & (speeds == 0) & ~np.equal(values.get("speed", np.nan), 0)] = np.nan
+            speeds[find_empty_intervals(self._readings, span)] = 0
+            self.targets.write_rows(span, speeds)
         self._first_row = min(self._first_row, first_row)
         self._invalidate_from(first_row)
         return True
@@ -202,15 +208,14 @@ class ScreenedReadings:
             is_hidden &= (causes != Cause.SHIFTED) | (rows[:, None] < first_rows)
         values = np.stack([self._readings[x].read_rows(span) for x in quantities], 1, dtype="f4")
         np.copyto(values, np.nan, where=is_hidden[:, None])
-        if self.target == "speed" and "speed" in quantities:
-            values[:, quantities.index("speed")][find_empty_intervals(self._readings, span)] = (
-                np.nan
-            )
-        elif "speed" in quantities and self.screener.speed_causes.read_rows(span).any():
+        if "speed" not in quantities:
+            return values
+        speeds = values[:, quantities.index("speed")]
+        speeds[find_empty_intervals(self._readings, span)] = np.nan
+        if self.screener.speed_causes.read_rows(span).any():
             speed_causes, _ = self.read_speed_causes(span)
             is_visible = (speed_causes == Cause.SHIFTED) & (rows[:, None] >= self._shift_rows[1])
-            is_hidden = (speed_causes != Cause.NONE) & ~is_visible
-            np.copyto(values[:, quantities.index("speed")], np.nan, where=is_hidden)
+            speeds[(speed_causes != Cause.NONE) & ~is_visible] = np.nan
         return values
 
     def read_actual_values(self, last_rows: Integers, column: int | None = None) -> Floats:

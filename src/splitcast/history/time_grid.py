@@ -56,6 +56,10 @@ class TimeGrid:
         hours = (timestamps // HOUR_S).tolist()
         return timestamps + np.fromiter(map(self._offsets_s.__getitem__, hours), np.int64)
 
+    def get_local_hours(self, timestamps: Integers) -> Integers:
+        """Return the local hour of the day of Unix timestamps, from 0 to 23."""
+        return self.convert_to_local(timestamps) % DAY_S // HOUR_S
+
     def get_weekdays(self, days: Integers) -> Integers:
         """Return 0 (Monday) to 6 for local day numbers. A holiday counts as a Sunday."""
         weekdays = (days + _EPOCH.weekday()) % 7

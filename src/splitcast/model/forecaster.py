@@ -6,6 +6,8 @@ import numpy as np
 
 from splitcast.history.adjustments import Estimates, adjust_forecasts
 from splitcast.history.arrays import Booleans, Floats
+from splitcast.history.baselines import round_readings
+from splitcast.history.congestion import CONGESTED_RATIO, estimate_congestion
 from splitcast.history.history import History
 from splitcast.model.blend import MemberForecasts
 from splitcast.model.live_inputs import LiveInputCache, LiveInputs
@@ -86,10 +88,17 @@ class Forecaster:
                 live, np.zeros_like(slots)
             )
             local = Estimates(forecast.values, forecast.lower, forecast.upper, None)
-        estimates, detector_flags, overridden = adjust_forecasts(
+        estimates, detector_flags, overridden, is_speed_followed = adjust_forecasts(
             history, live.origin, Estimates(values, lower, upper, speed), is_shared, local
         )
         if estimates.speed is not None and congestion is not None:
+            if is_speed_followed.any() and live.congested_speeds is not None:
+                # The free-flow speed is a reading, which an exact limit would reveal.
+                free_speeds = round_readings(
+                    history, live.congested_speeds / CONGESTED_RATIO, "speed"
+                )
+                followed = estimate_congestion(estimates.speed, CONGESTED_RATIO * free_speeds)
+                congestion = np.where(is_speed_followed & (followed >= 0), followed, congestion)
             congestion = np.where(np.isnan(estimates.speed), np.float32("nan"), congestion)
         members = {x: y.members for x, y in forecasts.items() if x not in overridden}
         return Prediction(*estimates, detector_flags, congestion, members)

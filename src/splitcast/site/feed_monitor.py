@@ -22,7 +22,7 @@ FLAG_PROBLEMS = {
     "implausible": ("detectors_implausible", "report implausible values, which are masked"),
     "undecided": (
         "detectors_undecided",
-        "show a sudden change that is either traffic or a fault",
+        "show a sudden change or an unusual level that is either traffic or a fault",
     ),
     "disrupted": ("traffic_disrupted", "show a sudden change of traffic, which forecasts follow"),
     "stale": ("detectors_silent", "have stopped reporting"),

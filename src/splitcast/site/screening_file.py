@@ -15,7 +15,7 @@ import xxhash
 
 from splitcast.errors import InputError
 from splitcast.history.history import History
-from splitcast.history.screening.snapshot import migrate_snapshot
+from splitcast.history.screening.snapshot import add_envelopes, migrate_snapshot
 from splitcast.history.time_grid import DAY_S
 from splitcast.protocol.clock import compute_phase
 from splitcast.region.annotations import (
@@ -28,7 +28,7 @@ from splitcast.region.files import PRIVATE_MODE, replace_file
 from splitcast.storage.readings import RESTORED_SCREENING_FILE, ReadingStore
 
 SCREENING_FILE = "screening.msgpack"
-SCREENING_VERSION = 6  # raise it, with a migration, when a rule or the snapshot's layout changes
+SCREENING_VERSION = 7  # raise it, with a migration, when a rule or the snapshot's layout changes
 CHECKSUM_SIZE = 8
 # After midnight UTC, so that late readings are in, and colocated sites do not write together.
 MIN_DELAY_S, DELAY_RANGE_S = 900, 2400
@@ -55,8 +55,11 @@ class ScreeningFile:
         checksum, snapshot = content[:CHECKSUM_SIZE], content[CHECKSUM_SIZE:]
         if checksum == self._compute_checksum(history, snapshot):
             history.import_snapshot(snapshot)
+        elif checksum == self._compute_checksum(history, snapshot, 6):
+            history.import_snapshot(add_envelopes(snapshot, history.grid))
         elif checksum in self._list_former_checksums(history, snapshot):
-            history.import_snapshot(migrate_snapshot(snapshot, history.detector_ids))
+            snapshot = migrate_snapshot(snapshot, history.detector_ids)
+            history.import_snapshot(add_envelopes(snapshot, history.grid))
 
     def save_annotations(self, annotations: Sequence[Annotation]) -> None:
         path = self._path.with_name(ANNOTATIONS_FILE)
@@ -78,8 +81,10 @@ class ScreeningFile:
             except OSError as error:
                 logger.warning("screening snapshot not saved", extra={"cause": str(error)})
 
-    def _compute_checksum(self, history: History, snapshot: bytes) -> bytes:
-        scope = SCREENING_VERSION, history.parameters.target, history.parameters.interval_s
+    def _compute_checksum(
+        self, history: History, snapshot: bytes, version: int = SCREENING_VERSION
+    ) -> bytes:
+        scope = version, history.parameters.target, history.parameters.interval_s
         return xxhash.xxh3_64_digest(repr(scope).encode() + snapshot)
 
     def _list_former_checksums(self, history: History, snapshot: bytes) -> list[bytes]:

@@ -75,6 +75,12 @@ function describeGaps(page, day, rangeStart, formatter) {
   return gaps.length ? `No forecasts are archived from ${texts.join("; ")}.` : "";
 }
 
+function describeUnscreened(series, formatter) {
+  if (!series?.unscreened_until) return "";
+  const time = formatter.formatDayAndClock(series.unscreened_until);
+  return `Measurements up to ${time} are unscreened, so they may be in a wrong unit.`;
+}
+
 export class DetectorPanel {
   #rangeSelect = getElement("range");
   #dayInput = getElement("day");
@@ -208,7 +214,12 @@ export class DetectorPanel {
       if (selection !== this.#getSelection()) return;
       this.#fetched = { selection, key, timeMs: Date.now(), entries: page.entries, series };
       this.#drawChart();
-      setText("chart-note", describeGaps(page, day, start, this.#view.formatter));
+      const { formatter } = this.#view;
+      const notes = [
+        describeGaps(page, day, start, formatter),
+        describeUnscreened(series, formatter),
+      ];
+      setText("chart-note", notes.filter(Boolean).join(" "));
     } catch (error) {
       setText("chart-note", `Earlier values could not be loaded. ${error.message}`);
     } finally {

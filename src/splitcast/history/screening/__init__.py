@@ -11,6 +11,7 @@ shifts      per site: a step of that level, and whether it is traffic or a fault
 evidence    what the counts and the other quantities say about a shift
 speeds      per detector: empty intervals, and faults of speeds beside another target
 closures    which runs of zeros are a closed road
+envelope    per detector: the frozen range of its hourly means, which only flags
 screener    applies them in order, and resumes from checkpoints after a late reading
 carryover   what expired readings have taught, and when it is dropped
 """

@@ -14,10 +14,12 @@ import numpy as np
 from splitcast.history.arrays import Booleans, Floats, average_present
 from splitcast.history.ring import NO_ROW, Ring
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause
+from splitcast.history.screening.envelope import Envelope
 from splitcast.history.screening.reference import HOURS, Statistics
 from splitcast.history.screening.rules import STOPPED_EVIDENCE
 from splitcast.history.screening.shifts import LevelState
 from splitcast.history.screening.state import ScreeningState, select_state_columns
+from splitcast.history.time_grid import DAY_S
 
 MAX_MEAN_CHANGE = 0.25  # of an hour; a larger one means that its readings were replaced
 MEAN_FIELD, SPEED_FIELD = (Statistics._fields.index(name) for name in ("mean", "speed"))
@@ -68,8 +70,13 @@ def find_replaced_columns(
     return is_replaced
 
 
-def clear_columns(carryover: Carryover, is_cleared: Booleans) -> Carryover | None:
-    """Return carryover without is_cleared [2, D] (target and speed), or None if nothing is left."""
+def clear_columns(
+    carryover: Carryover, is_cleared: Booleans, envelope: Envelope | None = None
+) -> Carryover | None:
+    """Return carryover without is_cleared [2, D] (target and speed), or None if nothing is left.
+
+    envelope replaces that of the result.
+    """
     row, state, summaries = carryover
     sources = np.where(is_cleared, -1, np.arange(is_cleared.shape[1]))
     is_masked = find_masked_columns(state) & ~is_cleared
@@ -80,12 +87,13 @@ def clear_columns(carryover: Carryover, is_cleared: Booleans) -> Carryover | Non
         )
     )
     state = replace(select_state_columns(state, *sources), level=level, speed_level=speed_level)
+    state = replace(state, envelope=envelope or state.envelope)
     is_speed_field = np.arange(len(Statistics._fields))[:, None, None] == SPEED_FIELD
     is_dropped = np.where(is_speed_field, is_cleared[1], is_cleared[0])
     summaries = {day: np.where(is_dropped, np.float32("nan"), x) for day, x in summaries.items()}
     known = [item[[MEAN_FIELD, SPEED_FIELD]] for item in summaries.values()]
     if state.reference is not None:
-        known += [state.reference.typical, state.reference.free_speed]
+        known += [state.reference.typical, state.reference.free_speed, state.envelope.high]
     return Carryover(row, state, summaries) if any((x >= 0).any() for x in known) else None
 
 
@@ -103,7 +111,10 @@ def rewind_carryover(carryover: Carryover, day: int, rows_per_day: int) -> Carry
         repeat_evidence=np.zeros_like(state.repeat_evidence),
         closed_rows=np.full_like(state.closed_rows, NO_ROW),
     )
-    return clear_columns(Carryover(row, state, summaries), ~is_kept)
+    # An envelope that was learned from later days is learned from them again.
+    is_relearned = ~is_kept & (state.envelope.learning_starts >= day * DAY_S)
+    envelope = state.envelope.clear_columns(is_relearned).clear_deviations()
+    return clear_columns(Carryover(row, state, summaries), ~is_kept, envelope)
 
 
 def _rewind_level(level: LevelState, row: int) -> LevelState:

@@ -156,8 +156,8 @@ def build_reference(
     (typical,) = compute_quantiles(np.where(is_same_type[:, :, None], days.mean, np.nan), (0.5,))
     (noise,) = compute_quantiles(np.where(days.mean >= 0, days.noise, np.nan), (0.75,))
     (zero_rate,) = compute_quantiles(days.zero_rate, (0.75,))
-    day_counts = _combine_adjacent_hours(np.add, (days.repeat_rate >= 0).sum(0, dtype=np.float32))
-    repeats = _combine_adjacent_hours(np.add, np.fmax(days.repeat_rate, 0).sum(axis=0))
+    day_counts = combine_adjacent_hours(np.add, (days.repeat_rate >= 0).sum(0, dtype=np.float32))
+    repeats = combine_adjacent_hours(np.add, np.fmax(days.repeat_rate, 0).sum(axis=0))
     repeat_rate = (repeats * rows_per_hour + 1) / (day_counts * rows_per_hour + 2)
 
     daily_peaks = np.sort(np.fmax(np.fmax.reduce(days.mean, axis=1), 0), axis=0)
@@ -181,11 +181,11 @@ def build_reference(
         np.fmax(noise, rises / rows_per_hour, out=noise, where=noise >= 0)
     hourly = {
         "typical": typical,
-        "low": _combine_adjacent_hours(np.fmin, low),
-        "high": _combine_adjacent_hours(np.fmax, high),
-        "noise": _combine_adjacent_hours(np.fmax, noise),
+        "low": combine_adjacent_hours(np.fmin, low),
+        "high": combine_adjacent_hours(np.fmax, high),
+        "noise": combine_adjacent_hours(np.fmax, noise),
         "repeat_rate": np.where(day_counts > 0, repeat_rate, np.nan),
-        "zero_rate": _combine_adjacent_hours(np.fmax, zero_rate),
+        "zero_rate": combine_adjacent_hours(np.fmax, zero_rate),
     }
     peak = np.where(is_mature, daily_peaks[-2:][0], np.nan)
     free_speed = compute_quantiles(days.speed.reshape(-1, 1, len(peak)), (0.75,))[0]
@@ -243,7 +243,7 @@ def interpolate_typical(reference: Reference, hours: Floats, is_count: bool) -> 
     return values
 
 
-def _combine_adjacent_hours(function: np.ufunc, values: Floats) -> Floats:
+def combine_adjacent_hours(function: np.ufunc, values: Floats) -> Floats:
     combined: Floats = function(np.roll(values, 1, axis=0), np.roll(values, -1, axis=0))
     function(combined, values, out=combined)
     return combined

@@ -33,6 +33,7 @@ from splitcast.history.screening.closures import (
     estimate_due_counts,
     find_closures,
 )
+from splitcast.history.screening.envelope import EnvelopeChecker
 from splitcast.history.screening.evidence import find_learned_factors
 from splitcast.history.screening.occupancy import find_queues, replace_routine_zeros
 from splitcast.history.screening.reference import (
@@ -88,6 +89,8 @@ class Screener:
         self._target = target
         self._target_shifts = ShiftFinder(target, readings, grid.interval_s)
         self._speed_shifts = ShiftFinder("speed", readings, grid.interval_s)
+        self._target_checker = EnvelopeChecker(grid, target, 0)
+        self._speed_checker = EnvelopeChecker(grid, "speed", 1)
         self.periods: frozenset[Period] = frozenset()
         self._empty_state = self.state = create_empty_state(width)
         self.first_state = self._empty_state  # at the start of the window's first day
@@ -138,7 +141,7 @@ class Screener:
         boundaries.update(range(start, stop, max(CHECKPOINT_ROWS, BLOCK_SIZE // self._width)))
         for end in sorted(row for row in boundaries if start < row <= stop):
             state = self._begin_rows(start, state, confirmations)
-            state = self._screen_rows(start, end, state)
+            state = self._check_envelope(range(start, end), self._screen_rows(start, end, state))
             if end % day_rows == 0 or end >= recent_row:
                 self._checkpoints[end] = state
             if end % day_rows == 0 and state.reference is not None:
@@ -282,6 +285,7 @@ class Screener:
                 speed_level=speed_level,
                 is_excess=state.is_excess & ~is_reset,
                 zero_evidence=state.zero_evidence * ~is_reset,
+                envelope=state.envelope.clear_columns(is_reset),
             )
         elif state.reference is not None and row % self._rows_per_day:
             return state
@@ -334,7 +338,21 @@ class Screener:
             factors = find_learned_factors(
                 self._targets, self.causes, first_rows, today, factors, self._grid.interval_s
             )
-        return replace(state, reference=reference, level=level, learned_factors=factors)
+        envelope = state.envelope
+        if row % self._rows_per_day == 0 and today - 1 in days:
+            means = summaries[days.index(today - 1), [MEAN_FIELD, SPEED_FIELD]]
+            means = np.roll(means, offsets_s[-1, HOURS // 2] // HOUR_S, axis=1)
+            envelope = envelope.learn_day(means, (today - 1) * DAY_S)
+        return replace(
+            state, reference=reference, level=level, envelope=envelope, learned_factors=factors
+        )
+
+    def _check_envelope(self, rows: range, state: ScreeningState) -> ScreeningState:
+        envelope = self._target_checker.check_rows(state.envelope, rows, self._targets, self.causes)
+        if self._has_speeds():
+            speeds = self._readings["speed"]
+            envelope = self._speed_checker.check_rows(envelope, rows, speeds, self.speed_causes)
+        return replace(state, envelope=envelope)
 
     def _screen_rows(self, start: int, stop: int, state: ScreeningState) -> ScreeningState:
         assert state.reference is not None
@@ -466,6 +484,7 @@ class Screener:
             closed_rows=closed_rows,
             usable_counts=state.usable_counts + is_usable.sum(axis=0, dtype=np.int32),
             usable_totals=state.usable_totals + (np.fmax(values, 0) * is_usable).sum(axis=0),
+            envelope=state.envelope,
             learned_factors=state.learned_factors,
         )
 

@@ -10,11 +10,15 @@ import msgspec
 import numpy as np
 
 from splitcast.history.arrays import Floats, Integers, select_columns
-from splitcast.history.periods import Period
+from splitcast.history.periods import Period, find_newest_starts
+from splitcast.history.ring import NO_ROW
+from splitcast.history.screening.carryover import MEAN_FIELD, SPEED_FIELD
 from splitcast.history.screening.causes import Cause, Causes
+from splitcast.history.screening.envelope import create_envelope
 from splitcast.history.screening.reference import Statistics
 from splitcast.history.screening.shifts import LevelState, Shift
 from splitcast.history.screening.state import ScreeningState, select_state_columns
+from splitcast.history.time_grid import DAY_S, HOUR_S, TimeGrid
 
 
 class Day(msgspec.Struct):
@@ -53,7 +57,7 @@ def decode_snapshot(content: bytes, detector_ids: tuple[str, ...]) -> Snapshot:
 
 
 def migrate_snapshot(content: bytes, detector_ids: tuple[str, ...]) -> bytes:
-    """Convert a snapshot of version 4 or 5, which had other rules, to use its carryover."""
+    """Convert a snapshot of version 4 or 5, which had other rules, to version 6."""
     snapshot = msgspec.msgpack.decode(content) | {"detector_ids": detector_ids}
     for day in snapshot["days"].values():
         day["checksum"] = 0
@@ -75,6 +79,27 @@ def migrate_snapshot(content: bytes, detector_ids: tuple[str, ...]) -> bytes:
         summary = np.full((len(Statistics._fields), *shape[1:]), np.nan, dtype)
         summary[: shape[0]] = np.frombuffer(data, dtype).reshape(shape)
         snapshot["summaries"][number] = summary
+    return encode_snapshot(snapshot)
+
+
+def add_envelopes(content: bytes, grid: TimeGrid) -> bytes:
+    """Convert a snapshot of version 6. The envelope is learned from its oldest summaries."""
+    snapshot = msgspec.msgpack.decode(content)
+    envelope, summaries = create_envelope(len(snapshot["detector_ids"])), snapshot["summaries"]
+    periods = frozenset(Period(x[0], x[1], x[2], tuple(x[3])) for x in snapshot["periods"])
+    first_rows = find_newest_starts(periods, "confirmed_level", NO_ROW, envelope.low.shape[-1])
+    for row, state in sorted(snapshot["checkpoints"].items()):
+        # The screener adds the day before a checkpoint when it resumes from there.
+        for day in sorted(x for x in summaries if x < row * grid.interval_s // DAY_S - 1):
+            dtype, shape, data = summaries[day]
+            means = np.frombuffer(data, dtype).reshape(shape)[[MEAN_FIELD, SPEED_FIELD]]
+            means[..., first_rows * grid.interval_s > day * DAY_S] = np.nan
+            hours = grid.get_local_hours(np.array([day * DAY_S + 12 * HOUR_S]))
+            envelope = envelope.learn_day(np.roll(means, hours[0] - 12, axis=1), day * DAY_S)
+        summaries = {x: y for x, y in summaries.items() if x >= row * grid.interval_s // DAY_S - 1}
+        state["envelope"] = envelope
+    for day in snapshot["days"].values():
+        day["checksum"] = 0
     return encode_snapshot(snapshot)
 
 

@@ -28,12 +28,30 @@ MIN_CALIBRATION_ROWS = 12
 def find_empty_intervals(
     readings: Mapping[Quantity, Ring], rows: Integers | range, column: int | None = None
 ) -> Booleans:
-    """Return where the speed is 0 because no vehicle was counted."""
-    speeds, flows = readings["speed"].read_rows(rows, column), readings.get("flow")
-    is_empty: Booleans = speeds == 0
-    if is_empty.any():
-        is_empty &= flows.read_rows(rows, column) == 0 if flows else False
-    return is_empty
+    """Return where no vehicle was counted, so that any stored speed is a placeholder."""
+    flows = readings.get("flow")
+    if flows is None:
+        return np.zeros_like(readings["speed"].read_rows(rows, column), np.bool_)
+    return np.asarray(flows.read_rows(rows, column) == 0)
+
+
+def count_stuck_rows(interval_s: int) -> int:
+    """Return how often a speed must repeat to be stuck."""
+    return max(MIN_STUCK_ROWS, MIN_STUCK_S // interval_s)
+
+
+def find_steady_queues(speeds: Floats, free_speeds: Floats, interval_s: int) -> Booleans:
+    """Return [D]: the newest of speeds has repeated so long that only a queue can explain it.
+
+    speeds are ordered from the newest row backward. The first count_stuck_rows may be missing.
+    """
+    run_rows = count_stuck_rows(interval_s)
+    # Any such run includes the row at this age.
+    is_steady: Booleans = speeds[run_rows] < (1 - MAX_CONSTANT_DEVIATION) * free_speeds
+    speeds = speeds[:, is_steady]
+    ages = (speeds[: run_rows + 1] >= 0).argmax(axis=0) + np.arange(run_rows + 1)[:, None]
+    is_steady[is_steady] = (np.take_along_axis(speeds, ages, 0) == speeds[run_rows]).all(axis=0)
+    return is_steady
 
 
 def find_speed_faults(
@@ -52,7 +70,7 @@ def find_speed_faults(
     Each kind of evidence expires, because the repeated speed would otherwise be learned.
     """
     speeds, targets = readings["speed"], readings[target]
-    run_rows = max(MIN_STUCK_ROWS, MIN_STUCK_S // interval_s)
+    run_rows = count_stuck_rows(interval_s)
     span = range(rows.start - run_rows, rows.stop)
     values = speeds.read_rows(span).astype(np.float32)
     causes = np.zeros((len(rows), values.shape[1]), np.uint8)

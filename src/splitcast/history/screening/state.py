@@ -7,6 +7,7 @@ import numpy as np
 
 from splitcast.history.arrays import Booleans, Floats, Integers, select_columns
 from splitcast.history.ring import NO_ROW
+from splitcast.history.screening.envelope import Envelope, create_envelope
 from splitcast.history.screening.reference import Reference
 from splitcast.history.screening.shifts import LevelState
 
@@ -26,6 +27,7 @@ class ScreeningState:
     closed_rows: Integers  # the first row of an ongoing closure, or NO_ROW
     usable_counts: Integers  # since the first row
     usable_totals: Floats
+    envelope: Envelope
     learned_factors: tuple[float, ...] = ()  # between units; the usual counts are their multiples
 
 
@@ -42,6 +44,7 @@ def create_empty_state(width: int) -> ScreeningState:
         closed_rows=np.full(width, NO_ROW),
         usable_counts=np.zeros(width, np.int64),
         usable_totals=np.zeros(width),
+        envelope=create_envelope(width),
     )
 
 
@@ -54,6 +57,8 @@ def select_state_columns(
         value = getattr(state, name)
         if isinstance(value, np.ndarray):
             changes[name] = select_columns(value, sources, getattr(empty, name).item())
+        elif isinstance(value, Envelope):
+            changes[name] = value.select_columns(sources, speed_sources)
         elif isinstance(value, LevelState):
             changes[name] = _select_level_columns(value, sources)
         elif isinstance(value, Reference):

@@ -1,0 +1,75 @@
+# A frozen envelope, so that no rule can suppress a flag
+
+## Problem
+
+Eight bugs served a wrong level without a flag: FC27, LR5, LR6, LB1, FS7, FV9, FY6 and FU4. In each, a rule had to decide
+between a fault and traffic that send the same readings, and its reference then adapted to the decision. Every attempt to
+decide better masked real traffic elsewhere (see their notes). So the envelope decides nothing: it only flags.
+
+## Choices
+
+An offline script compared clock hours with the extremes of each data set's first days, and scored the days after the 21st.
+Each cell has the share of clean hours that are flagged, and that of single hours of tripled flows that are outside.
+
+| Upper limit for flow: 1.5 times | PEMS04 | PEMS08 | AMSTERDAM | LUZERN |
+|---|---|---|---|---|
+| The highest hour of 7 days | 0.36%, 56% | 0.47%, 62% | 0.00%, 63% | 0.03%, 48% |
+| The adjacent hours of 7 days | 1.03%, 76% | 3.71%, 81% | 0.10%, 83% | 0.58%, 68% |
+| The same, at least half the highest hour | 0.68%, 71% | 3.47%, 76% | 0.01%, 81% | 0.16%, 64% |
+| The same, of 21 days | 0.03%, 68% | 1.22%, 74% | 0.00%, 78% | 0.09%, 61% |
+
+With the flag held for a day, all reach 96% to 99.9% of the tripled hours. One limit for all hours misses a fault that begins in
+the evening until the next morning, which is the test of FC27. Waiting for 21 days leaves a site without an envelope for too long. So it
+applies after 7 days, and unflagged days widen it until 21. A speed limit of 1.2 flagged at most 0.01% of clean hours. For
+occupancy, factors of 2, 3 and 4 over the highest hour flagged up to 5.6%, 1.4% and 0.4%; 4 with a third of it flagged 1.1%.
+
+**The lower side.** Jams, storms and holidays lower single hours, so an hour cannot be the test. A whole day under the level that every
+one of the first 7 days reached, divided by the factor, flagged at most 0.27% of clean hours, and 78% to 95% of those at a third of the flow.
+It stops learning after 7 days, because the first day of a fault would lower it before it is flagged.
+
+**Which readings count.** Raw means would flag every detector with an error code, and a whole site for the day after an hour in
+a wrong unit that was masked correctly. Followed readings alone would leave LR6 unflagged while its jam looks like the right unit. So
+masked levels count after 3 hours. The cost is a day of `undecided` after a long wrong unit is really corrected, unless its readings are too.
+
+**The interval.** It is the hull of the model's interval, the envelope's range at that hour, and the newest level. The typical values
+cannot stand for the former level, because they adapt. At an hourly site each of those is one reading, so both are rounded first.
+
+**State.** The envelope is part of each checkpoint. So it is the same for any order of arrival, and follows the carryover through restarts,
+snapshots and restores. The file's version is 7; earlier ones get an envelope from their oldest summaries, after any confirmation.
+
+**Special cases that stay.** The rule for a site's tenfold occupancies overlaps with the envelope, but works from the third day instead of the
+eighth. The rules that end a wrong unit of speeds decide what is masked, which the envelope does not. So none was deleted.
+
+## Rounding followed readings first (FC32)
+
+The level was rounded after averaging, which left steps of about one reading near 0. Now each reading is rounded, on the grid of a
+new detector's readings. An occupancy's interval is wider for it: at 23%, its upper bound is up to 9 points above the reading, against 8 before.
+
+## Old actuals (LA2) and coarse typical values (FX7)
+
+Showing old readings as stored would have deleted `stored_actuals.py`, but would show error codes that 0.6.0 omits. So they are still
+filtered, and all are marked. A typical occupancy is null if its rounding could move it by over 5%; that depends only on the rounded value.
+
+## Congestion beside a followed speed (NW8)
+
+The probability came from the model, while the speed came from the readings. It is now a logistic function of the served speed over
+the limit. Its slopes are set by hand to match the drift of the interval, and are not fitted.
+
+## Tests
+
+| Bugs | Test in tests/history |
+|---|---|
+| The rule, FC27 | test_envelope.py |
+| LR5, FS6 | `test_wrong_level_stays_flagged_after_the_reference_days`, `test_wrong_scale_under_4_stays_flagged_after_a_brief_drop`, `test_masked_readings_after_a_long_fault_are_flagged` |
+| LR6, LB1 | `test_wrong_unit_stays_flagged_in_a_jam_at_the_typical_speeds_of_the_right_unit` |
+| FS7 | `test_wrong_unit_of_speeds_that_begins_in_a_jam_is_flagged_once_the_jam_clears`. The detectors in the jam are unflagged until then. |
+| FV9 | `test_tenfold_occupancies_stay_undecided_after_they_are_learned` |
+| FY6, FX6 | `test_adjacent_stuck_speeds_that_pass_as_a_queue_are_undecided`, `test_steady_speed_at_one_detector_is_followed_only_in_a_queue` |
+| FU3, FU4, FS3 | `test_failed_loop_that_passes_as_a_queue_is_always_flagged` |
+| FC4 | `test_drop_beside_a_silent_majority_is_undecided` |
+| FT1, FT2 | `test_return_from_a_drop_to_near_the_typical_level_is_flagged`, `test_end_of_a_steady_jam_on_the_first_day_is_flagged_as_a_wrong_unit` |
+| FY7, FZ8 | `test_weekly_rise_at_a_small_site_is_implausible`, `test_estimates_on_the_first_day_let_multiples_prove_a_wrong_unit_for_a_week` |
+| FC32, FX7, NW8 | `test_followed_event_identifies_no_small_reading`, `test_typical_occupancy_is_precise_or_null`, `test_congestion_follows_the_speed_of_a_declared_event` |
+| LA2 | tests/api: `test_series_omits_or_marks_a_past_wrong_unit` |
+
+FU6 was listed as flagged, but the interval after each spike has no flag, so it stays a known issue.

@@ -1,0 +1,178 @@
+"""Flags a detector whose hourly mean leaves the range of its own first days.
+
+The other rules compare readings with a reference that adapts, so a wrong level that passes them
+becomes normal. The envelope is frozen, and only a confirmed_level renews it. It masks nothing, and
+no other rule reads or clears its result.
+
+Arrays start with an axis of 2: the target, and speed beside another target. Hours are local.
+"""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitcast.history.arrays import Booleans, Floats, Integers, select_columns, sum_runs
+from splitcast.history.ring import Ring
+from splitcast.history.screening.causes import Cause
+from splitcast.history.screening.reference import HOURS, combine_adjacent_hours
+from splitcast.history.time_grid import DAY_S, HOUR_S, TimeGrid
+from splitcast.region.manifest import Quantity
+
+MIN_DAY_COUNT, MAX_DAY_COUNT = 7, 21  # after which an hour's range applies, and is frozen
+FACTORS: dict[Quantity, float] = {"flow": 1.5, "speed": 1.2, "occupancy": 4.0}
+# The share of the highest hour that any hour may reach: a night can be busy, and a jam absent.
+PEAK_SHARES: dict[Quantity, float] = {"flow": 0.5, "speed": 1.0, "occupancy": 0.33}
+COUNT_MARGIN = 1.5  # in square roots of an hour's count: 3 deviations of Poisson noise
+MAX_CHECKS_PER_HOUR = 4
+# How long a masked level must exceed the envelope, so that the end of its masking is in doubt.
+MAX_MASKED_HOURS = 3
+MAX_FLOAT16 = float(np.finfo(np.float16).max)
+
+
+class Envelope(NamedTuple):
+    """The range of the hourly means, and the deviations from it."""
+
+    low: Floats  # [2, hour, D] float16, NaN without a day
+    high: Floats
+    day_counts: NDArray[np.uint8]  # [2, hour, D]
+    # The others are [2, D]. Times are Unix seconds, and 0 if there is none.
+    learning_starts: Integers
+    deviation_starts: Integers
+    deviation_ends: Integers  # a day after the last hour outside the envelope
+    low_counts: Integers  # consecutive checks under the lower limit
+    masked_counts: Integers  # consecutive checks above the upper limit, of masked readings
+
+    def select_columns(self, sources: Integers, speed_sources: Integers) -> "Envelope":
+        """Return the envelope of the detectors in the columns `sources`. -1 is a new one."""
+        arrays: list[Any] = []
+        for array in self:
+            fill_value = np.nan if array.dtype.kind == "f" else 0
+            parts = zip(array, (sources, speed_sources), strict=True)
+            arrays.append(np.stack([select_columns(x, y, fill_value) for x, y in parts]))
+        return Envelope(*arrays)
+
+    def clear_columns(self, is_cleared: Booleans) -> "Envelope":
+        """Return the envelope without is_cleared, which is [D] or [2, D]."""
+        sources = np.where(is_cleared, -1, np.indices(self.low_counts.shape)[1])
+        return self.select_columns(*sources)
+
+    def clear_deviations(self) -> "Envelope":
+        return Envelope(*self[:4], *create_envelope(self.low.shape[-1])[4:])
+
+    def learn_day(self, means: Floats, start_time: int) -> "Envelope":
+        """Add the hourly means [2, hour, D] of the day from start_time, unless it deviates."""
+        is_learned = (means >= 0) & (self.day_counts < MAX_DAY_COUNT)
+        is_learned &= (self.deviation_ends <= start_time)[:, None]
+        if not is_learned.any():
+            return self
+        means = np.where(is_learned, np.minimum(means, MAX_FLOAT16), np.nan).astype(np.float16)
+        is_first = is_learned.any(axis=1) & (self.learning_starts == 0)
+        return self._replace(
+            # A low level takes a day to detect, which would be learned meanwhile.
+            low=np.where(self.day_counts < MIN_DAY_COUNT, np.fmin(self.low, means), self.low),
+            high=np.fmax(self.high, means),
+            day_counts=self.day_counts + is_learned,
+            learning_starts=np.where(is_first, start_time, self.learning_starts),
+        )
+
+    def get_target_range(self, hours: Integers) -> tuple[Floats, Floats]:
+        """Return [D, len(hours)] twice: the target's lowest and highest means around hours."""
+        indices = np.add.outer((-1, 0, 1), hours) % HOURS
+        low, high = (array[0, indices].astype(np.float32) for array in (self.low, self.high))
+        return np.fmin.reduce(low).T, np.fmax.reduce(high).T
+
+
+def create_envelope(width: int) -> Envelope:
+    unknown = np.full((2, HOURS, width), np.nan, np.float16)
+    zeros = np.zeros((2, width), np.int64)
+    return Envelope(unknown, unknown, np.zeros(unknown.shape, np.uint8), *[zeros] * 5)
+
+
+class EnvelopeChecker:
+    """Compares one quantity's mean of the last hour with the envelope, up to 4 times an hour."""
+
+    def __init__(self, grid: TimeGrid, quantity: Quantity, index: int) -> None:
+        """index is that of quantity on the envelope's first axis."""
+        self._grid, self._quantity, self._index = grid, quantity, index
+        self._hour_rows = hour_rows = HOUR_S // grid.interval_s
+        self._check_count = max(x for x in range(1, MAX_CHECKS_PER_HOUR + 1) if hour_rows % x == 0)
+        self._limits: tuple[Floats, Floats, Floats] | None = None  # Envelope.high, lower, upper
+
+    def check_rows(self, envelope: Envelope, rows: range, readings: Ring, causes: Ring) -> Envelope:
+        """Return envelope with the deviations of the hours that end within rows."""
+        step, index = self._hour_rows // self._check_count, self._index
+        stops = np.arange(rows.start // step + 1, rows.stop // step + 1) * step
+        if not len(stops):
+            return envelope
+        span = range(stops[0] - self._hour_rows, stops[-1])
+        means, is_masked = self._average_hours(readings.read_rows(span), causes.read_rows(span))
+        end_times = stops * self._grid.interval_s
+        lower, upper = self._get_limits(envelope)
+        is_high = means > upper[self._grid.get_local_hours(end_times - HOUR_S // 2)]
+        is_known, is_low = means >= 0, (means < lower) & ~is_masked
+        low_counts = _count_runs(is_low, is_known, envelope.low_counts[index])
+        masked_counts = _count_runs(is_high & is_masked, is_known, envelope.masked_counts[index])
+        is_outside = is_high & (~is_masked | (masked_counts > MAX_MASKED_HOURS * self._check_count))
+        is_outside |= is_low & (low_counts >= HOURS * self._check_count)
+        starts, ends = envelope.deviation_starts.copy(), envelope.deviation_ends.copy()
+        for check in np.flatnonzero(is_outside.any(axis=1)):
+            time, is_selected = end_times[check], is_outside[check]
+            # A confirmation from this start must not accept a masked reading.
+            first_times = time - np.where(is_low[check], DAY_S, HOUR_S * ~is_masked[check])
+            is_new = is_selected & ((ends[index] < time) | is_masked[check])
+            starts[index, is_new], ends[index, is_selected] = first_times[is_new], time + DAY_S
+        counts = np.array([envelope.low_counts, envelope.masked_counts])
+        counts[:, index] = low_counts[-1], masked_counts[-1]
+        return envelope._replace(
+            deviation_starts=starts,
+            deviation_ends=ends,
+            low_counts=counts[0],
+            masked_counts=counts[1],
+        )
+
+    def _average_hours(self, values: Floats, causes: NDArray[np.uint8]) -> tuple[Floats, Booleans]:
+        """Return [check, D] twice: each hour's mean, and whether it is one of masked readings.
+
+        It is that of the followed readings if they fill half of the hour, and otherwise that of
+        the readings whose level is masked. Declared periods and closed roads count for neither.
+        """
+        values = values.astype(np.float32, copy=False)
+        is_followed = (causes == np.uint8(Cause.NONE)) | (causes == np.uint8(Cause.SHIFTED))
+        means = self._average_selected(values, is_followed)
+        is_level = (causes == np.uint8(Cause.EXCESS)) | (causes == np.uint8(Cause.WRONG_SCALE))
+        if not is_level.any():
+            return means, np.zeros(means.shape, np.bool_)
+        is_masked = np.isnan(means)
+        return np.where(is_masked, self._average_selected(values, is_level), means), is_masked
+
+    def _average_selected(self, values: Floats, is_selected: Booleans) -> Floats:
+        is_selected &= values >= 0
+        count, shape = self._check_count, (-1, self._hour_rows // self._check_count, len(values.T))
+        parts = [
+            terms.reshape(shape).sum(axis=1, dtype=np.float32)
+            for terms in (np.where(is_selected, values, np.float32(0)), is_selected)
+        ]
+        stop = len(parts[0]) + 1 - count
+        totals, counts = (np.sum([x[i : stop + i] for i in range(count)], axis=0) for x in parts)
+        means: Floats = totals / np.where(2 * counts >= self._hour_rows, counts, np.nan)
+        return means
+
+    def _get_limits(self, envelope: Envelope) -> tuple[Floats, Floats]:
+        """Return the mean [D] that some hour of a day must reach, and the limits [hour, D]."""
+        if self._limits is None or self._limits[0] is not envelope.high:
+            low, high = (x[self._index].astype(np.float32) for x in (envelope.low, envelope.high))
+            factor, minimum = FACTORS[self._quantity], PEAK_SHARES[self._quantity]
+            upper = np.fmax(combine_adjacent_hours(np.fmax, high), minimum * np.fmax.reduce(high))
+            is_mature = envelope.day_counts[self._index] >= MIN_DAY_COUNT
+            upper = np.where(is_mature, upper * factor, np.nan)
+            lower = np.fmax.reduce(np.where(is_mature, low / factor, np.nan))
+            if self._quantity == "flow":
+                upper = np.square(np.sqrt(upper) + COUNT_MARGIN / self._hour_rows**0.5)
+            self._limits = envelope.high, lower, upper
+        return self._limits[1:]
+
+
+def _count_runs(is_counted: Booleans, is_known: Booleans, initial: Integers) -> Integers:
+    """Return [check, D]: the lengths of the runs of is_counted. A gap does not end a run."""
+    return sum_runs(is_counted.astype(np.int64), is_known & ~is_counted, initial)
