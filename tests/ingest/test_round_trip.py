@@ -47,7 +47,7 @@ def create_records(generator, interval_s):
     records, flows = [], {}
     for time in range(first, first + 5 * 3600, period_s):
         for key in "ab":
-            count = generator.randrange(100) * 60
+            count = generator.randrange(100) * 60 + 15 * (period_s < 3600)  # unlike a rate
             fault = generator.random() < fault_share and generator.choice(["flag", "x", -1, 9999])
             records.append((time, period_s, key, count, fault))
             cell = (time // interval_s * interval_s - START) / 60, key

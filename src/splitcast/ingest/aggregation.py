@@ -6,40 +6,28 @@ from itertools import compress, pairwise
 import numpy as np
 from numpy.typing import NDArray
 
-from splitcast.errors import InputError
+from splitcast.ingest.conflicts import build_conflict_error
 from splitcast.ingest.sample_set import SampleSet
 from splitcast.ingest.samples import QUANTITIES, Samples, get_keys
-from splitcast.ingest.source import format_option
 from splitcast.region.manifest import Quantity
 from splitcast.region.readings import ReadingBlock
 
-MIN_SYSTEMATIC_CONFLICT_COUNT = 10
-MIN_DETECTOR_CONFLICT_COUNT = 3
 MAX_BLOCK_CELL_COUNT = 1 << 18
 
 Cells = tuple[NDArray[np.intp], NDArray[np.intp]]  # the row and the column of each sample
 
 
 class Duplicates:
-    """Counts the samples that repeat a detector and timestamp."""
+    """Merges and counts the samples that repeat a detector and timestamp."""
 
     def __init__(self, target: Quantity, detector_count: int) -> None:
-        self.target, self.count = target, 0
-        self.conflict_count, self.conflicting_rows = 0, ""  # with another value of `target`
-        self._has_conflict_in_row = False
-        # By detector: its timestamps, and those with a conflict.
-        self._time_counts, self._conflict_time_counts = np.zeros((2, detector_count), np.int64)
+        self.count, self._example_rows = 0, ""
 
     def merge_samples(self, samples: Samples) -> Samples:
         """Sort by time, and keep one sample per detector and timestamp.
 
         It gets the last value given for each quantity, as if the rows were sent one by one.
         """
-        merged = self._merge_samples(samples)
-        self._time_counts += np.bincount(merged["detector"], minlength=len(self._time_counts))
-        return merged
-
-    def _merge_samples(self, samples: Samples) -> Samples:
         keys = get_keys(samples)
         if not np.count_nonzero(keys[1:] <= keys[:-1]):
             return samples
@@ -47,16 +35,9 @@ class Duplicates:
         samples, is_repeated = samples.take(order), np.diff(keys[order]) == 0
         if not is_repeated.any():
             return samples
+        if not self.count:
+            self._example_rows = "{} and {}".format(*samples["row"][is_repeated.argmax() :][:2])
         self.count += int(np.count_nonzero(is_repeated))
-        conflicts = np.flatnonzero(is_repeated & (np.abs(np.diff(samples[self.target])) > 0))
-        if len(conflicts) and not self.conflict_count:
-            self.conflicting_rows = "{} and {}".format(*samples["row"][conflicts[0] :][:2])
-        self.conflict_count += len(conflicts)
-        self._has_conflict_in_row |= not np.diff(samples["row"])[conflicts].all()
-        _, first_conflicts = np.unique(keys[order[conflicts]], return_index=True)
-        np.add.at(self._conflict_time_counts, samples["detector"][conflicts[first_conflicts]], 1)
-        if not self.conflicting_rows:
-            self.conflicting_rows = "{} and {}".format(*samples["row"][is_repeated.argmax() :][:2])
         starts = np.flatnonzero(np.append(True, ~is_repeated))
         merged: Samples = samples.take(np.append(starts[1:], len(samples)) - 1)
         for quantity in QUANTITIES:
@@ -66,26 +47,13 @@ class Duplicates:
         return merged
 
     def check_conflicts(self, sample_set: SampleSet, sample_count: int) -> None:
-        """Raise InputError if repeated readings are too common to be corrections."""
-        facts, subdivision = sample_set.facts, sample_set.findings.subdivision_column
-        if not self.count or facts.has_combined_lanes:
-            return
-        minimum = 2 if facts.has_unread_columns else MIN_SYSTEMATIC_CONFLICT_COUNT
-        limits = np.maximum(min(minimum, MIN_DETECTOR_CONFLICT_COUNT), self._time_counts / 2)
-        if (
-            subdivision
-            or self._has_conflict_in_row
-            or self.conflict_count >= max(minimum, sample_count / 3)
-            or (self._conflict_time_counts >= limits).any()
-        ):
-            remedy = f"; for corrections, set {format_option('ignore_columns', subdivision or '')}"
-            raise InputError(
-                f"{sample_set.context.source}: {self.conflict_count or self.count} rows repeat a "
-                f"detector and timestamp, such as rows {self.conflicting_rows}; if "
-                "they are lanes, directions or vehicle classes, sum them, or make each a detector "
-                f"and set {format_option('detector_column', 'ID,' + (subdivision or 'LANE'))}"
-                + (remedy if subdivision else "; send corrections in a separate input")
-            )
+        """Raise InputError if a column such as `lane` shows that even equal rows are distinct."""
+        findings = sample_set.findings
+        count = self.count + findings.rejection_counts["conflict"]
+        if count and findings.subdivision_column:
+            rows = [item.row for item in findings.rejections if item.cause == "conflict"]
+            example_rows = self._example_rows or "{} and {}".format(*rows)
+            raise build_conflict_error(sample_set, count, example_rows)
 
 
 def build_blocks(

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from splitcast.ingest.cells import TextIndex
 from splitcast.ingest.gaps import Spacing
 from splitcast.ingest.periods import find_coarser_period
-from splitcast.ingest.samples import LITERAL_TEXTS, QUANTITIES, Samples, create_samples, has_value
+from splitcast.ingest.samples import ERROR_CODES, QUANTITIES, Samples, create_samples, has_value
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.ingest.validation import infer_small_occupancy_unit
 from splitcast.region.manifest import Quantity, RegionParameters
@@ -96,6 +96,11 @@ def write_csv(
                     if is_stored
                     else np.full(len(rows), b",")
                 )
+            if {"flow", "speed"} <= batch.keys():
+                flows, speeds = (batch[name][rows, columns] for name in ("flow", "speed"))
+                if (is_literal := (flows == 0) & ~np.isnan(speeds)).any():
+                    index = 2 + quantities.index("flow")  # or the import would drop the speed
+                    fields[index] = np.where(is_literal, b",0e0", fields[index])
             lines = np.rec.fromarrays([*fields, np.full(len(rows), line_end)])
             _write_all(stream, lines.tobytes().translate(None, b"\0"))
     stream.flush()
@@ -121,5 +126,5 @@ def _format_values(values: NDArray[np.float32]) -> NDArray[np.bytes_]:
     """Return a comma and the shortest text that parses to the same float32, which NaN lacks."""
     distinct, indexes = np.unique(values, return_inverse=True)
     texts = ("" if text == "nan" else text.removesuffix(".0") for text in map(str, distinct))
-    cells = (f",{text}e0" if f"{text}e0" in LITERAL_TEXTS else f",{text}" for text in texts)
+    cells = (f",{text}e0" if text and float(text) in ERROR_CODES else f",{text}" for text in texts)
     return _encode_texts(cells).take(indexes)

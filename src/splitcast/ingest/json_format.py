@@ -1,4 +1,4 @@
-"""JSON readings, {"readings": [{"timestamp", "detector_id", "flow"}]}, read as a long table."""
+"""JSON readings, {"readings": [...]} or JSON Lines with an object per row, read as a long table."""
 
 import json
 from collections.abc import Generator
@@ -14,6 +14,7 @@ from splitcast.ingest.layout import find_layout
 from splitcast.ingest.numbers import format_number
 from splitcast.ingest.sample_set import ReadContext, SampleSet
 from splitcast.ingest.size_limit import check_memory
+from splitcast.ingest.source import format_option
 from splitcast.ingest.table_reader import read_table
 
 CELLS_PER_CONTAINER = 4
@@ -21,6 +22,7 @@ BYTES_PER_OBJECT = 500  # its text, twice, and its dict
 MAX_KEY_COUNT = 100
 BATCH_ROW_COUNT = 5000
 HEAD_ROW_COUNT = 10
+MAX_REQUEST_LINE_COUNT = 200_000
 
 
 def read_json(stream: IO[bytes], context: ReadContext) -> SampleSet:
@@ -92,16 +94,46 @@ def _load_document(stream: IO[bytes], context: ReadContext) -> dict[str, Any]:
 
     # Unlike orjson and msgspec, the standard parser accepts NaN and 1e999, so one such value
     # rejects only its row.
+    hook = share_texts if container_count > BATCH_ROW_COUNT else None
+    decoder = json.JSONDecoder(object_hook=hook, parse_constant=lambda _: "inf")
     try:
-        text = content.decode(json.detect_encoding(content), "surrogatepass")
+        text = content.decode(json.detect_encoding(content), "surrogatepass").strip()
         del content
-        hook = share_texts if container_count > BATCH_ROW_COUNT else None
-        document = json.loads(text, object_hook=hook, parse_constant=lambda _: "inf")
+        document, end = decoder.raw_decode(text)
+        if _is_first_row(document, end == len(text), context) and text.find("\n", 0, end) < 0:
+            return {"readings": _parse_lines(text, decoder, context)}
+        if end < len(text) and isinstance(document, dict) and "readings" in document:
+            raise json.JSONDecodeError("Extra data", text, end)
     except (ValueError, RecursionError) as error:
         raise InputError(f"{source} is not valid JSON: {error}") from error
     if not isinstance(document, dict) or not isinstance(document.get("readings"), list):
-        raise InputError(f'{source} must be a JSON object whose "readings" is an array')
+        raise InputError(
+            f'{source} must be a JSON object whose "readings" is an array, or JSON Lines whose '
+            f"first line has a timestamp; for another key, set {format_option('timestamp_column')}"
+        )
     return document
+
+
+def _is_first_row(value: object, is_only_value: bool, context: ReadContext) -> bool:
+    """Return whether `value` begins JSON Lines, and is no document with its rows in an array."""
+    if not isinstance(value, dict) or "readings" in value:
+        return False
+    if is_only_value and any(isinstance(item, list) for item in value.values()):
+        return False
+    return Header(list(value)[:MAX_KEY_COUNT], context).has_role("timestamp", "date", "end")
+
+
+def _parse_lines(text: str, decoder: json.JSONDecoder, context: ReadContext) -> list[object]:
+    """Return a value per line that is not blank. Invalid JSON is None, which rejects its row."""
+    if context.max_cell_count and text.count("\n") > MAX_REQUEST_LINE_COUNT:
+        raise InputError(f"{context.source} has too many lines; split it into smaller requests")
+    rows = []
+    for line in filter(str.strip, text.split("\n")):
+        try:
+            rows.append(decoder.decode(line))
+        except (ValueError, RecursionError):
+            rows.append(None)
+    return rows
 
 
 def _format_value(value: object) -> str:

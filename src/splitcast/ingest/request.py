@@ -1,6 +1,9 @@
 """The body and the query of POST /v1/readings."""
 
+import gzip
+import io
 import re
+import zlib
 from collections.abc import Mapping
 from typing import IO, Annotated
 
@@ -20,6 +23,8 @@ from splitcast.region.site_configuration import SiteConfiguration
 SOURCE = "the request body"
 # Short CSV rows are padded, so the body size alone does not bound memory.
 MAX_CELL_COUNT = 1_000_000
+MAX_DECOMPRESSED_BYTES = 8 * 1024 * 1024  # of a request, like the limit of an uncompressed body
+GZIP_SIGNATURE = b"\x1f\x8b"
 
 
 class ReadingsQuery(SourceDescription, frozen=True, kw_only=True):
@@ -53,7 +58,9 @@ def parse_readings_request(
         create_description(fields, saved), configuration, now, MAX_CELL_COUNT
     )
     media_type = content_type.partition(";")[0].strip().lower()
-    parts = _split_form(body, content_type) if media_type == "multipart/form-data" else [body]
+    parts = _decompress_streams([body])
+    if media_type == "multipart/form-data":
+        parts = _decompress_streams(_split_form(parts[0], content_type))
     parts = [part for part in parts if not parser.load_site_table(part, SOURCE)]
     if len(parts) != 1:
         raise InputError(
@@ -64,6 +71,28 @@ def parse_readings_request(
     parser.sum_remaining_parts()
     readings.dry_run = dry_run
     return readings
+
+
+def _decompress_streams(streams: list[IO[bytes]]) -> list[IO[bytes]]:
+    """Replace each gzip stream by its content. Together they may have MAX_DECOMPRESSED_BYTES."""
+    results, remaining_bytes = [], MAX_DECOMPRESSED_BYTES
+    for stream in streams:
+        is_compressed = stream.read(len(GZIP_SIGNATURE)) == GZIP_SIGNATURE
+        stream.seek(0)
+        if not is_compressed:
+            results.append(stream)
+            continue
+        try:
+            content = gzip.GzipFile(fileobj=stream, mode="rb").read(remaining_bytes + 1)
+        except (gzip.BadGzipFile, EOFError, zlib.error) as error:
+            raise InputError(f"{SOURCE} is not complete gzip data: {error}") from error
+        if (remaining_bytes := remaining_bytes - len(content)) < 0:
+            raise InputError(
+                f"{SOURCE} exceeds {MAX_DECOMPRESSED_BYTES} bytes when it is decompressed; split "
+                "it or use `splitcast site import`"
+            )
+        results.append(io.BytesIO(content))
+    return results
 
 
 def _split_form(body: IO[bytes], content_type: str) -> list[IO[bytes]]:

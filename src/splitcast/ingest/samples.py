@@ -24,8 +24,9 @@ SAMPLE_TYPE = np.dtype(
     ]
 )
 ERROR_CODES = (9999.0, 32767.0, 65535.0, 99999.0)
-# How an export spells a reading that equals an error code, as a sum of parts may.
-LITERAL_TEXTS = {f"{code:.0f}e0": code for code in ERROR_CODES}
+# How an export spells a reading that equals an error code, as a sum of parts may, and a flow of 0
+# that has a stored speed.
+LITERAL_TEXTS = {f"{code:.0f}e0": code for code in (*ERROR_CODES, 0.0)}
 
 Samples = NDArray[Any]  # of SAMPLE_TYPE
 Message = str | Callable[[int], str]  # with {time} and {period}, or from the index of a sample

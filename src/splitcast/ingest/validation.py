@@ -9,6 +9,8 @@ from numpy.typing import NDArray
 
 from splitcast.errors import InputError
 from splitcast.history.time_grid import HOUR_S
+from splitcast.ingest.conflicts import reject_conflicts
+from splitcast.ingest.flow_rates import check_flow_unit
 from splitcast.ingest.labels import get_flow_denominator
 from splitcast.ingest.sample_set import SampleSet
 from splitcast.ingest.samples import ERROR_CODES, Samples, has_value
@@ -135,7 +137,7 @@ def infer_small_occupancy_unit(
 def clean_values(samples: Samples, sample_set: SampleSet, target: Quantity) -> Samples:
     """Convert units, and reject the samples whose `target` value is invalid or that have no value.
 
-    An invalid value of another quantity becomes missing.
+    An invalid value of another quantity becomes missing, and so does a speed at a flow of 0.
     """
     facts, findings, context = sample_set.facts, sample_set.findings, sample_set.context
     codes = set(ERROR_CODES) - facts.literal_values | set(context.description.get_error_codes())
@@ -179,7 +181,14 @@ def clean_values(samples: Samples, sample_set: SampleSet, target: Quantity) -> S
         elif invalid_count:
             findings.ignored_counts[quantity] += int(invalid_count)
             samples[quantity][is_invalid] = np.nan
-    return findings.reject_samples(samples, ~has_value(samples), "missing", f"{target} is missing")
+    is_placeholder = (samples["flow"] == 0) & ~np.isnan(samples["speed"])
+    if 0 not in facts.literal_values and is_placeholder.any():
+        findings.ignored_counts["speed"] += int(np.count_nonzero(is_placeholder))
+        samples["speed"][is_placeholder] = np.nan
+    check_flow_unit(samples, sample_set)
+    message = f"{target} is missing"
+    samples = findings.reject_samples(samples, ~has_value(samples), "missing", message)
+    return reject_conflicts(samples, sample_set, target)
 
 
 def _convert_unit(
