@@ -35,7 +35,7 @@ const FLAGS = {
   undecided: [
     "Sudden change, cause unknown",
     "warning",
-    "The readings changed suddenly, and nothing shows whether that is traffic or a fault.",
+    "The readings changed suddenly or left their usual range. That may be traffic or a fault.",
     "Check the road and the feed. If it is real, declare it, or confirm the level if it will last.",
     [CLOSURE, EVENT, CONFIRM],
   ],
