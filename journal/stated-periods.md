@@ -40,7 +40,7 @@ can fill the gaps. A finer one does not end by itself: of two replicas behind a 
 - The first test for late rows looked at the stored readings around the posted row. Rows that filled the gaps oldest first then ended the span at
   the first of them, and the rest stayed masked. It now looks at the newest stored readings.
 - Eight off-grid rows per post were first required to reject its aligned rows. The five minutes of one 5-minute interval were then stored as their first
-  minute. It is three now.
+  minute. It is two now; one bad row must not reject another.
 
 ## Limits
 

@@ -1,6 +1,6 @@
 # CN2: Rows go to the wrong pass of the repeated autumn hour
 
-State: partly fixed
+State: closed in 0.7.0: a pass must be proven (journal/repeated-hour.md). The tests are in `tests/ingest/test_daylight_saving.py`.
 
 **Found by** the independent tester `connectors`, a model. A backfill of 01:45 to 02:14 CEST, sent at 02:20 CET,
 overwrote the second pass. The live rows 02:12 to 02:14 CET, followed by two corrections, overwrote the first.

@@ -1,6 +1,6 @@
 # CN3: A feed whose posts span over 30 minutes loses readings in the autumn night
 
-State: partly fixed
+State: a documented refusal since 0.7.0 (journal/repeated-hour.md). The tests are in `tests/ingest/test_daylight_saving.py`.
 
 **Found by** the independent tester `connectors`, a model. A poller that posted the last 60 minutes in local times lost
 20 readings, and an hourly file 62.

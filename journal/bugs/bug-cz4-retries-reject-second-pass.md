@@ -1,6 +1,6 @@
 # CZ4: several retried posts make a site reject the second pass
 
-State: open, attempt failed
+State: a documented refusal since 0.7.0 (journal/repeated-hour.md). The tests are in `tests/ingest/test_daylight_saving.py`.
 
 - **Found by** the independent tester `closing-review`, a model.
 - **Symptom.** After three late retries, all live rows of the repeated hour were rejected. 0.5.0 stored them. It is the rest of IT4.

@@ -1,6 +1,6 @@
 # IN14: Parts or totals as whole intervals, swallowed rows and other known misreads
 
-State: partly fixed
+State: closed in 0.7.0: a post's period is stated, and a file has one (journal/stated-periods.md). The tests are in `tests/ingest/test_periods.py` and `tests/site/test_period_guard.py`.
 
 **Found by** earlier reviews (KD1-KD3, KD11-KD13, KD23), and reproduced by the independent tester `feeds`, a model. The
 table lists the cases.

@@ -1,6 +1,6 @@
 # IN6: Rows are stored for another period than the input shows
 
-State: partly fixed
+State: closed in 0.7.0: a post's period is stated, and a file has one (journal/stated-periods.md). The tests are in `tests/ingest/test_periods.py` and `tests/site/test_period_guard.py`.
 
 **Found by** the independent tester `feeds`, a model. `veh/min` left every row pending. One extra row, a change of
 period within a file or a coarser column of a wide table stored totals as single intervals. A duration of 240 s was

@@ -1,6 +1,6 @@
 # IR8: more short changes of period are rejected
 
-State: open, the cost of IX7's fix
+State: a documented refusal since 0.7.0 (journal/stated-periods.md). The tests are in `tests/ingest/test_periods.py` and `tests/site/test_period_guard.py`.
 
 - **Found by** the independent tester `ingest-check`, a model.
 - **Symptom.** A lasting change from 15 to 5 minutes between 03:00 and 07:00 was rejected on 10 of 120 days, and on 4 before.

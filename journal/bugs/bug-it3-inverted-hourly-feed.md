@@ -1,6 +1,6 @@
 # IT3: One request inverts an hourly feed
 
-State: partly fixed
+State: a documented refusal since 0.7.0 (journal/repeated-hour.md). The tests are in `tests/ingest/test_daylight_saving.py`.
 
 **Found by** the independent tester `ingest-review`, a model.
 After a newest-first upload, the first pass's value was stored in the second.

@@ -1,6 +1,6 @@
 # IT4: A retried post rejects the second pass of a live feed
 
-State: partly fixed
+State: a documented refusal since 0.7.0 (journal/repeated-hour.md). The tests are in `tests/ingest/test_daylight_saving.py`.
 
 **Found by** the independent tester `ingest-review`, a model.
 After one post that was an hour late, live rows were rejected until 03:00.

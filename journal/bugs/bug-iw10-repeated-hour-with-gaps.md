@@ -1,6 +1,6 @@
 # IW10: A file of only the repeated hour is rejected or swapped
 
-State: open, attempt failed
+State: a documented refusal since 0.7.0 (journal/repeated-hour.md). The tests are in `tests/ingest/test_daylight_saving.py`.
 
 **Found by** the independent tester `ingest-second`, a model. This took missing rows beside the clock change.
 

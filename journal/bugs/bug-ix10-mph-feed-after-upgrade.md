@@ -1,6 +1,6 @@
 # IX10: After the upgrade, a feed that states mph loses its speeds
 
-State: open, no fix possible
+State: a documented refusal since 0.7.0. The problem `speed_unit_required` and `site check-feeds` name the setting.
 
 **Found by** the independent tester `ingest-changes`, a model. In a region that 0.5.0 created from a file with `Speed
 (mph)`, posted speeds are ignored and counted, and imports are refused.

@@ -1,6 +1,6 @@
 # IX7: Extra rows are added to a correct reading
 
-State: partly fixed
+State: closed in 0.7.0: a post's period is stated, and a file has one (journal/stated-periods.md). The tests are in `tests/ingest/test_periods.py` and `tests/site/test_period_guard.py`.
 
 **Found by** the independent tester `ingest-changes`, a model. Among 40 quarter hours, extra rows at 05:05 and 05:10
 tripled a reading. Extra rows in the middle of two consecutive intervals doubled both. Release 0.5.0 rejected them.

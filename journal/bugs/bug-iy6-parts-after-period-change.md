@@ -1,6 +1,6 @@
 # IY6: After a change of period, parts are stored as whole intervals
 
-State: partly fixed
+State: closed in 0.7.0: a post's period is stated, and a file has one (journal/stated-periods.md). The tests are in `tests/ingest/test_periods.py` and `tests/site/test_period_guard.py`.
 
 **Found by** the independent tester `ingest-followup`, a model. After 30 whole minutes, 12 minutes of 30 s rows, of
 which 3 were missing, stored half of each flow.

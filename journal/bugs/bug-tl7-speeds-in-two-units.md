@@ -1,6 +1,6 @@
 # TL7: Speeds beside flow are stored in two units, or labelled wrongly
 
-State: partly fixed
+State: fixed in 0.7.0: a manifest without `speed_unit` means `unspecified`.
 
 **Found by** the independent tester `tools`, a model. With `speed_unit = "unspecified"`, a post that stated mph stored
 100 beside the history's 62. A region of 0.4.0 served 62 mph as 62 km/h.

@@ -22,7 +22,7 @@ from splitcast.region.manifest import Quantity
 
 DEFAULT_INTERVAL_S = 60
 MIN_OFF_GRID_SHARE = 0.4  # rows at half the interval have a share of 0.5
-MIN_OFF_GRID_ROW_COUNT = 3  # of a post; fewer are bad rows
+MIN_OFF_GRID_ROW_COUNT = 2  # of a post, since one bad row rejects no other
 MIN_POST_RUN_LENGTH = 12  # consecutive equal gaps that are shorter than the interval
 MIN_COARSE_ROW_COUNT = 6  # of a detector; fewer may be corrections
 MAX_GRID_CHANCE = 0.05  # that random intervals all start at multiples of a longer period

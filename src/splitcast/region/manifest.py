@@ -31,7 +31,8 @@ class RegionParameters(Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     holidays: tuple[str, ...] = ()  # ISO dates in time_zone
     target: Quantity = "flow"
     unit: str = ""  # of the target, as stored and served; "" selects its default
-    speed_unit: Literal["km/h", "mph", "m/s", "unspecified"] = "km/h"  # unless it is the target
+    # Of the stored speeds, unless they are the target. Release 0.4.0 recorded none.
+    speed_unit: Literal["km/h", "mph", "m/s", "unspecified"] = "unspecified"
     replay: bool = False
     synthetic: bool = False  # generated topology and readings
     step_period_s: float = 0.5
