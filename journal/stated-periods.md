@@ -41,6 +41,7 @@ can fill the gaps. A finer one does not end by itself: of two replicas behind a 
   the first of them, and the rest stayed masked. It now looks at the newest stored readings.
 - Eight off-grid rows per post were first required to reject its aligned rows. The five minutes of one 5-minute interval were then stored as their first
   minute. It is two now; one bad row must not reject another.
+- Every span was first left open. A backfill of old totals then silenced the live feed, and all its readings since. A backfill's span now ends at the next reading.
 
 ## Limits
 

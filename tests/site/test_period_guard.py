@@ -167,3 +167,18 @@ def test_stated_period_ends_the_span_of_its_own_detectors_only(site):
     site.post_rows([900], source_interval="60")
     site.post_rows([900], "b")
     assert (site.list_used(), site.list_used(1), site.list_severities()) == ([900], [], ["warning"])
+
+
+@pytest.mark.parametrize("period_s", [30, 300])
+def test_backfill_with_another_period_leaves_the_live_feed_in_use(site, period_s):
+    site.post_rows(live := range(7200, 14400, 60))
+    site.post_rows(range(0, 7200, period_s))
+    site.post_rows([14400])
+    assert (site.list_used(), site.list_severities()) == ([*live, 14400], ["info"])
+
+
+def test_rows_before_a_stated_period_do_not_count_against_a_later_bad_row(site):
+    site.post_rows(range(0, 420, 30))
+    site.post_rows(range(420, 3600, 30), source_interval="30")
+    site.post_rows([3630])
+    assert site.content == b""

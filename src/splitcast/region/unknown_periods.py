@@ -5,7 +5,7 @@ They are picklable and idempotent, since a replicated site may repeat one.
 
 from collections.abc import Iterable, Mapping
 from datetime import UTC, datetime
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
@@ -20,23 +20,29 @@ NOTES: dict[Contradiction, str] = {
 }
 
 
+class Span(NamedTuple):
+    start: int  # Unix seconds
+    end: int | None  # None leaves it open, for a feed that goes on
+
+
 def list_open_spans(annotations: Iterable[Annotation]) -> list[Annotation]:
     return [item for item in annotations if item.kind == "unknown_period" and item.end is None]
 
 
-def begin_spans(content: bytes, contradiction: Contradiction, starts: Mapping[str, int]) -> bytes:
-    """Return `content` with an open span from `starts` for each detector that has none."""
+def add_spans(content: bytes, contradiction: Contradiction, spans: Mapping[str, Span]) -> bytes:
+    """Return `content` with `spans`, for the detectors that have no open one."""
     annotations = list(decode_annotations(content))
     open_ids = {key for item in list_open_spans(annotations) for key in item.detectors}
-    groups: dict[int, list[str]] = {}
-    for key in sorted(starts.keys() - open_ids):
-        groups.setdefault(starts[key] // START_STEP_S, []).append(key)
-    for step, keys in groups.items():
+    groups: dict[tuple[int, int | None], list[str]] = {}
+    for key in sorted(spans.keys() - open_ids):
+        groups.setdefault((spans[key].start // START_STEP_S, spans[key].end), []).append(key)
+    for (step, end), keys in groups.items():
         span = Annotation(
-            id=f"{contradiction}-{step}",
+            id=f"{contradiction}-{step}{f'-{end}' if end else ''}",
             kind="unknown_period",
             detectors=tuple(keys),
-            start=datetime.fromtimestamp(min(starts[key] for key in keys), UTC),
+            start=datetime.fromtimestamp(min(spans[key].start for key in keys), UTC),
+            end=datetime.fromtimestamp(end, UTC) if end else None,
             note=NOTES[contradiction],
         )
         _merge_span(annotations, span)

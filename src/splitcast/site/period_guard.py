@@ -8,21 +8,22 @@ and the store keeps them (journal/stated-periods.md).
 
 import math
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 
 import numpy as np
+from numpy.typing import NDArray
 
 from splitcast.history.arrays import Integers
 from splitcast.history.history import History
-from splitcast.history.time_grid import DAY_S
+from splitcast.history.time_grid import DAY_S, HOUR_S
 from splitcast.ingest.gaps import MAX_FEED_CHANCE, compute_log_chances
 from splitcast.ingest.posted_rows import PostedRows
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.problems import Problem
 from splitcast.region.annotations import Annotation
 from splitcast.region.readings import ReadingBlock
-from splitcast.region.unknown_periods import NOTES, begin_spans, end_spans, list_open_spans
+from splitcast.region.unknown_periods import NOTES, Span, add_spans, end_spans, list_open_spans
 
 RECENT_ROW_COUNT, MIN_OFF_GRID_ROW_COUNT = 20, 8  # per detector, for a finer feed
 SEARCH_ROW_COUNT = 512  # intervals in which a coarser spacing must show
@@ -51,26 +52,32 @@ class PeriodGuard:
         if detector_ids != history.detector_ids:  # the history of a new detector list is loading
             return
         detectors, times = np.hstack([np.empty((2, 0), np.int64), *rows.unstated])
-        if spans := list_open_spans(history.annotations):
-            for span in spans:
-                self._end_span(history, span, rows, detectors, int(now))
-            is_open = np.isin(
-                detectors, [x for span in spans for x in history.get_columns(span.detectors)]
-            )
+        stated = np.concatenate([np.empty(0, np.int32), *rows.stated_detectors])
+        open_columns: list[int] = []
+        for span in list_open_spans(history.annotations):
+            self._end_span(history, span, stated, detectors, times, int(now))
+            open_columns += history.get_columns(span.detectors)
+        if open_columns:
+            is_open = np.isin(detectors, open_columns)
             detectors, times = detectors[~is_open], times[~is_open]
-        if starts := self._find_finer_starts(history, detectors, times):
-            self._update_annotations(partial(begin_spans, contradiction="finer", starts=starts))
-            with self._lock:
-                for key in starts:
-                    self._recent_times.pop(key, None)
-        if starts := _find_coarser_starts(history, detectors, times):
-            self._update_annotations(partial(begin_spans, contradiction="coarser", starts=starts))
+        if self._recent_times:
+            self._forget_rows(detector_ids[x] for x in {*open_columns, *stated.tolist()})
+        if spans := self._find_finer_spans(history, detectors, times):
+            self._update_annotations(partial(add_spans, contradiction="finer", spans=spans))
+            self._forget_rows(spans)
+        if spans := _find_coarser_spans(history, detectors, times):
+            self._update_annotations(partial(add_spans, contradiction="coarser", spans=spans))
 
-    def _find_finer_starts(
+    def _forget_rows(self, detector_ids: Iterable[str]) -> None:
+        with self._lock:
+            for key in detector_ids:
+                self._recent_times.pop(key, None)
+
+    def _find_finer_spans(
         self, history: History, detectors: Integers, times: Integers
-    ) -> dict[str, int]:
+    ) -> dict[str, Span]:
         """Return the detectors with many recent rows off the grid, in intervals with a reading."""
-        interval_s, starts = history.grid.interval_s, {}
+        interval_s, spans = history.grid.interval_s, {}
         is_off_grid = times % interval_s > 0
         if not (self._recent_times or is_off_grid.any()):
             return {}
@@ -89,24 +96,28 @@ class PeriodGuard:
                     has_reading = history.find_readings(rows, column)[:, 0]
                     # One bad interval is no feed, and one without aligned rows stores nothing.
                     if len(set(rows[has_reading].tolist())) > 1 and has_reading.mean() >= 0.5:
-                        starts[key] = int(rows[0]) * interval_s
-        return starts
+                        spans[key] = _create_span(history, column, int(rows[0]), int(rows[-1]))
+        return spans
 
     def _end_span(
-        self, history: History, span: Annotation, rows: PostedRows, unstated: Integers, now: int
+        self,
+        history: History,
+        span: Annotation,
+        stated: NDArray[np.int32],
+        unstated: Integers,
+        times: Integers,
+        now: int,
     ) -> None:
         """End `span` for the detectors that now state a period, or have no more regular gaps."""
         interval_s, start = history.grid.interval_s, int(span.start.timestamp())
         names = {x: key for key in span.detectors for x in history.get_columns([key])}
-        stated = np.concatenate([np.empty(0, np.int32), *rows.stated_detectors])
         if columns := np.intersect1d(stated, list(names)).tolist():
             start = max(start, now - DAY_S)
             stored = self._read_times(history, columns, start, now + DAY_S)
             end = max((x[-1] + interval_s for x in stored.values() if len(x)), default=start)
         elif span.note == NOTES["coarser"]:
             columns = np.intersect1d(unstated, list(names)).tolist()
-            newest = max((int(x[1].max(initial=0)) for x in rows.unstated), default=0)
-            first = newest - 2 * MIN_ADJACENT_ROW_COUNT * interval_s
+            first = int(times.max(initial=0)) - 2 * MIN_ADJACENT_ROW_COUNT * interval_s
             stored = self._read_times(history, columns, first, now + DAY_S)
             columns = [x for x in columns if _has_adjacent_end(stored[x], interval_s)]
             stored = self._read_times(history, columns, start, now + DAY_S)
@@ -165,17 +176,27 @@ def list_period_problems(history: History) -> Iterator[Problem]:
     yield Problem("wrong_period", "warning", message, remedy)
 
 
+def _create_span(history: History, column: int, first_row: int, last_row: int) -> Span:
+    """A backfill's span ends with the hour of the next reading, so the live feed stays in use."""
+    interval_s = history.grid.interval_s
+    rows = range(last_row + 1, max(last_row, (history.latest_timestamp or 0) // interval_s) + 1)
+    later_times = (rows.start + np.flatnonzero(history.find_readings(rows, column))) * interval_s
+    is_backfill = len(later_times) and later_times[-1] > last_row * interval_s + HOUR_S
+    end = -(-int(later_times[0]) // HOUR_S) * HOUR_S if is_backfill else None
+    return Span(first_row * interval_s, end)
+
+
 def _has_adjacent_end(times: Integers, interval_s: int) -> bool:
     gaps = np.diff(times[-MIN_ADJACENT_ROW_COUNT:])
     return int(np.count_nonzero(gaps == interval_s)) == MIN_ADJACENT_ROW_COUNT - 1
 
 
-def _find_coarser_starts(history: History, detectors: Integers, times: Integers) -> dict[str, int]:
+def _find_coarser_spans(history: History, detectors: Integers, times: Integers) -> dict[str, Span]:
     """Return the detectors whose oldest new row continues a coarser spacing of their readings.
 
     The history has the posts to all replicas, so a feed behind a load balancer shows no gaps.
     """
-    interval_s, starts = history.grid.interval_s, {}
+    interval_s, spans = history.grid.interval_s, {}
     rows = times // interval_s
     distinct = np.unique(rows)[-MAX_CHECKED_TIME_COUNT:]
     if not len(distinct):
@@ -195,8 +216,10 @@ def _find_coarser_starts(history: History, detectors: Integers, times: Integers)
         if _find_coarse_row(history, column, row, SEARCH_ROW_COUNT):
             row_count = max(window_row_count, SEARCH_ROW_COUNT)
             first_row = _find_coarse_row(history, column, row, row_count)
-            starts[history.detector_ids[column]] = (first_row or row) * interval_s
-    return starts
+            spans[history.detector_ids[column]] = _create_span(
+                history, column, first_row or row, row
+            )
+    return spans
 
 
 def _find_coarse_row(history: History, column: int, row: int, row_count: int) -> int | None:
