@@ -7,7 +7,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} does not answer."
+          summary: "{{ $labels.instance }} does not answer, or is a replica without a majority. Run splitcast site doctor there."
       - alert: SplitcastNotServing
         expr: splitcast_serving == 0
         for: 1m

@@ -1,5 +1,7 @@
 # Every change goes through the log
 
+The merging of hand edits that this entry describes was deleted in 0.7.0; see documents-by-command.md.
+
 ## Problem
 
 In release 0.4.0 a command rewrote a local file and exited with 0. A thread later proposed the whole file, and of two

@@ -1,6 +1,6 @@
 # RP6: an image from before a change of members splits the site
 
-State: partly fixed
+State: documented limit
 
 Found by the independent tester `known`, a model. An image from before the first `replica add` ran as a site of its own,
 and both halves confirmed posts. An image from before a voter was replaced formed a majority with the removed voter.
@@ -30,3 +30,6 @@ must keep working (P8). There is also no notice once the first replica is remove
 Test: `tests/end_to_end/test_outdated_replicas.py::test_image_from_before_the_first_replica_confirms_nothing`, its
 variant `_without_a_neighbor`, `test_isolated_image_confirms_nothing_before_a_reboot`, the expected failure `_in_isolation`,
  and `tests/replication/test_node.py`.
+
+Since 0.7.0: docs/replicas.md states the rest as a limit. A test of that limit replaces the expected failure. The text above describes 0.6.0.
+Test: `tests/end_to_end/test_outdated_replicas.py::test_isolated_image_keeps_its_posts_until_a_replica_stops_it`.

@@ -1,6 +1,6 @@
 # TL11: a removed replica's directory still changes the site
 
-State: partly fixed
+State: fixed
 
 Found by the independent tester `tools`, a model. `rotate-token` in the stopped, removed directory gave a working
 operator token.
@@ -20,3 +20,6 @@ No further attempt was made. A new key at each removal would lock out every repl
 time of a removal. And the directory would still hold the peer key and the operator tokens, which must be rotated anyway.
 
 Test: `tests/end_to_end/test_outdated_replicas.py::test_directory_of_a_removed_replica_changes_nothing`.
+
+Since 0.7.0: Each replica has its own key (../replica-keys.md). The text above describes 0.6.0.
+Test: `tests/end_to_end/test_outdated_replicas.py::test_removed_replica_cannot_pose_as_a_member_with_a_new_key`.

@@ -40,11 +40,13 @@ def read_event(client):
     return name.removeprefix(b"event: ").strip().decode(), json.loads(data.removeprefix(b"data: "))
 
 
-def test_replica_with_outdated_access_only_tells_its_operator_its_status(api):
+def test_replica_with_outdated_access_answers_no_token(api):
     add_partner(api)
     api.backend.is_access_current = False
-    assert api.send_request(encode_request("/v1/status")).status == 200
     for request in (
+        encode_request("/v1/status"),
+        encode_request("/metrics"),
+        encode_request("/v1/forecast"),
         encode_request("/v1/status", token=PARTNER_TOKEN),
         encode_request("/v1/status", token="a-token-that-may-be-new"),
         encode_request("/v1/archive"),

@@ -51,9 +51,12 @@ def run_example(name, options, site_directory, directory):
     for file_name, day in (("history.csv", 8), ("counts.csv", 9)):
         rows = "".join(f"2024-01-0{day}T07:3{minute}:00Z,a0,60\n" for minute in range(5))
         (directory / file_name).write_text(f"timestamp,detector_id,{column}\n{rows}")
+    options, _, output_name = options.partition("> ")
     arguments = "site", name, site_directory, *shlex.split(options)
     result = run_command(*arguments, check=name not in EXPECTED_OUTPUTS, cwd=directory)
     assert EXPECTED_OUTPUTS.get(name, "") in result.stdout + result.stderr
+    if output_name:
+        (directory / output_name).write_text(result.stdout)
 
 
 def check_health(replica):

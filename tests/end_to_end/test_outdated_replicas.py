@@ -4,7 +4,7 @@ import resource
 import shutil
 import signal
 import time
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, suppress
 from datetime import datetime
 from functools import partial
 from importlib.resources import files
@@ -16,6 +16,7 @@ import pytest
 from msgspec.structs import replace
 
 from splitcast.region.certificates import generate_peer_identity
+from splitcast.region.files import replace_file
 from splitcast.region.manifest_file import read_manifest, write_manifest
 from splitcast.region.membership import read_card
 from splitcast.region.replica_settings import read_replica_settings
@@ -38,6 +39,7 @@ from tests.support.replicas import (
     export_readings,
     get_name,
     get_role,
+    get_status,
     post_reading,
     run_site,
     wait_for_problem,
@@ -66,7 +68,7 @@ def get_refusal(*arguments):
 
 
 def list_problem_codes(replica):
-    return [each["code"] for each in get_json(replica, "/v1/status").get("problem_details", [])]
+    return [each["code"] for each in get_status(replica).get("problem_details", [])]
 
 
 def stop_replicas(site, *replicas):
@@ -123,7 +125,7 @@ def test_commands_at_a_replica_that_is_behind(site, tmp_path):
     shutil.copytree(tmp_path / "state", state_directory)
     site.start_replicas(outdated)
     remedy = f"`replica recover` on {get_name(newer)}"
-    wait_until(lambda: remedy in str(get_json(outdated, "/v1/status")))
+    wait_until(lambda: remedy in str(get_status(outdated)))
     wait_until(lambda: read_log(state_directory).get_newer_replica())
     site.kill_replicas(outdated, newer)
     assert f"{get_name(newer)} has a newer log" in get_refusal(*recover)
@@ -222,7 +224,7 @@ def test_serving_replica_does_not_silently_replace_the_only_voter(tmp_path):
         recover = "replica", "recover", serving.directory, "--yes"
         assert "voter r1 has had every confirmed change" in get_refusal(*recover)
         site.start_replicas(serving)
-        wait_until(lambda: "recover` on a voter" in str(get_json(serving, "/v1/status")))
+        wait_until(lambda: "recover` on a voter" in str(get_status(serving)))
         stop_replicas(site, serving)
         run_command(*recover, "--accept-loss")
 
@@ -286,16 +288,15 @@ def test_last_copy_is_not_set_aside_and_an_intact_one_comes_back(site):
 
 def test_trainer_with_outdated_files_hands_over_and_is_not_relied_on(site, tmp_path):
     trainer, followers = wait_for_roles(site.replicas)
-    origins_path = Path(trainer.directory) / ".shared-files.json"
+    blocking_path = Path(trainer.directory) / ".shared/annotations.toml"
     run_command("site", "add-token", trainer.directory, "first")  # its files are now written
-    origins_path.unlink()
-    origins_path.mkdir()  # so that no write of it succeeds
+    blocking_path.mkdir()  # so that no later document is written
     run_command("site", "add-token", followers[0].directory, "second")
     wait_until(lambda: "trainer" in map(get_role, followers))
     wait_for_problem(followers[0], "replica_disk_failed", trainer)
     assert "may be outdated" in get_refusal("site", "backup", trainer.directory, tmp_path)
     assert "second" in run_command("site", "list-tokens", trainer.directory).stdout
-    assert "another replica's card" in get_refusal("site", "rotate-certificate", trainer.directory)
+    assert "cannot write" in get_refusal("site", "rotate-certificate", trainer.directory)
     limits = 0, resource.RLIM_INFINITY
     psutil.Process(site.get_pid(trainer)).rlimit(resource.RLIMIT_FSIZE, limits)
     remove = "replica", "remove", followers[0].directory
@@ -306,60 +307,47 @@ def test_trainer_with_outdated_files_hands_over_and_is_not_relied_on(site, tmp_p
     confirm_reading(followers[0], 41)
 
 
-def test_file_with_a_writer_is_not_relied_on_and_applies_when_it_is_closed(site):
-    trainer, followers = wait_for_roles(site.replicas)
-    path = Path(trainer.directory) / "site.toml"
-    text = path.read_text().replace(trainer.read_token, token := "new-token-" * 4)
-    with path.open("w") as file:
-        print(text, file=file, flush=True)
-        time.sleep(1)
-    wait_until(lambda: send_request(followers[0], "/v1/forecast", token=token).status == 200, 5)
-    for replica in site.replicas:
-        wait_until(lambda x=replica: token in read_settings(Path(x.directory)).read_tokens)
-    head, separator, tail = path.read_text().partition("[approved_fingerprints")
-    with path.open("w") as file:
-        print(head, file=file, flush=True)
-        run_command("site", "add-token", followers[0].directory, "second")
-        others = [replace(each, read_token=token) for each in followers]
-        wait_until(lambda: "trainer" in map(get_role, others), 20)
-        file.write(separator + tail)
-    wait_until(lambda: "second" in read_settings(path.parent).named_tokens, 5)
-
-
-@contextmanager
-def miss_annotation_in_open_file(site):
-    """Yield a replica whose annotations.toml has a writer, and lacks a committed closure."""
+def test_dropped_files_are_reported_and_apply_only_by_command(site):
     _, (edited, other) = wait_for_roles(site.replicas)
+    directory, token = Path(edited.directory), "new-token-" * 4
     closure = {"kind": "closure", "detectors": ["a0"], "end": "2100-01-01T00:00:00Z"}
-    post_closure = partial(send_request, path="/v1/annotations", token=other.operator_token)
-    assert post_closure(edited, body=closure).status == 200
-    with (Path(edited.directory) / "annotations.toml").open("w"):
-        post_closure(other, body=closure | {"note": "second"})
-        wait_for_problem(edited, "replica_files_differ", edited)
-        yield edited
-
-
-def test_fault_of_an_open_file_names_its_cause(site):
-    with miss_annotation_in_open_file(site) as edited:
-        wait_for_problem(edited, "replica_disk_failed", edited)
-        problems = {x["code"]: x for x in get_json(edited, "/v1/status")["problem_details"]}
-    assert "replica_files_differ" in problems["replica_disk_failed"]["remedy"]
-    assert "open for writing" in problems["replica_files_differ"]["message"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LA1: posts wait for every file")
-def test_replica_with_open_annotations_accepts_readings(site):
-    with miss_annotation_in_open_file(site) as edited:
+    request_annotations = partial(send_request, path="/v1/annotations", token=other.operator_token)
+    text = run_command("site", "settings", directory).stdout.partition("\n")[2]
+    (directory / "site.toml").write_text(text.replace(edited.read_token, token))
+    with (directory / "annotations.toml").open("w"):
+        assert request_annotations(other, body=closure).status == 200
+        wait_for_problem(edited, "replica_file_ignored", edited)
         assert post_reading(edited, TIMESTAMP, 41).status == 200
+    site.kill_replicas(edited)
+    assert "site apply" in run_command("site", "doctor", directory, check=False).stdout
+    site.start_replicas(edited)
+    wait_for_roles(site.replicas)
+    for replica in site.replicas:
+        assert len(request_annotations(replica).json()["annotations"]) == 1
+        assert send_request(replica, "/v1/forecast", token=token).status == 401
+    apply = "site", "apply", directory, directory / "site.toml"
+    assert "--overwrite" in get_refusal(*apply)
+    run_command(*apply, "--overwrite")
+    for replica in site.replicas:
+        assert send_request(replica, "/v1/status").status == 401
+        assert send_request(replica, "/v1/status", token=token).status == 200
+    for name in ("site.toml", "annotations.toml"):
+        (directory / name).unlink()
+    wait_until(
+        lambda: "replica_file_ignored" not in list_problem_codes(replace(edited, read_token=token))
+    )
 
 
 def test_replica_that_cannot_write_a_new_manifest_serves_no_forecast(site):
     trainer, (failing, other) = wait_for_roles(site.replicas)
-    (staged_path := Path(failing.directory) / ".shared-file.staged").mkdir()  # so writes fail
-    path = Path(trainer.directory) / "region.toml"
-    manifest = read_manifest(path)
-    parameters = replace(manifest.parameters, speed_unit="mph")
-    write_manifest(path, replace(manifest, parameters=parameters))
+    (blocking_path := Path(failing.directory) / ".shared/identity-next.pem").mkdir()
+
+    def set_speed_unit(files):
+        manifest = read_manifest(files / "region.toml")
+        parameters = replace(manifest.parameters, speed_unit="mph")
+        write_manifest(files / "region.toml", replace(manifest, parameters=parameters))
+
+    edit_site(Path(trainer.directory), set_speed_unit)
     wait_until(lambda: send_request(failing, "/v1/forecast").status == 503, 20)
     assert send_request(failing, "/readyz").status == 503
     assert "replica_files_differ" in list_problem_codes(failing)
@@ -372,23 +360,12 @@ def test_replica_that_cannot_write_a_new_manifest_serves_no_forecast(site):
             with suppress(ConnectionError):
                 assert send_request(failing, "/v1/forecast").status == 503
             time.sleep(0.02)
-    staged_path.rmdir()
+    blocking_path.rmdir()
     forecast = wait_until(lambda: get_json(failing, "/v1/forecast?include=speed"))
     assert forecast["speed_unit"] == "mph"
 
 
-@pytest.mark.parametrize(
-    "is_renamed",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="TL11: a removal keeps the key"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_renamed", [False, True])
 def test_directory_of_a_removed_replica_changes_nothing(site, is_renamed):
     trainer, (removed, _) = wait_for_roles(site.replicas)
     site.kill_replicas(removed)
@@ -396,6 +373,51 @@ def test_directory_of_a_removed_replica_changes_nothing(site, is_renamed):
     if is_renamed:
         shutil.copy(Path(trainer.directory) / "replica.toml", removed.directory)
     assert "was removed" in get_refusal("site", "rotate-token", removed.directory, "operator")
+
+
+def test_removed_replica_cannot_pose_as_a_member_with_a_new_key(site, tmp_path):
+    trainer, (removed, absent) = wait_for_roles(site.replicas)
+    site.kill_replicas(removed)
+    run_command("replica", "remove", trainer.directory, get_name(removed))
+    added = add_replica(site, trainer, tmp_path / "r4")
+    wait_for_roles([trainer, absent, added])
+    wait_until(lambda: get_status(trainer)["replication"]["replicas"]["r4"]["has_vote"])
+    site.kill_replicas(absent)
+    for name in ("replica.toml", "listen.toml"):
+        shutil.copy(Path(absent.directory) / name, removed.directory)
+    (Path(removed.directory) / "replica-key.pem").unlink()
+    refusal = get_refusal("site", "rotate-token", removed.directory, "operator")
+    assert f"is not the key of replica {get_name(absent)}" in refusal
+    site.start_replicas(removed)
+    wait_for_problem(trainer, "replica_key_refused", trainer)
+    confirm_reading(trainer, 41)
+    wait_until(lambda: send_request(absent, "/healthz").status == 200)  # the impostor's port
+    assert send_request(absent, "/v1/forecast").status == 503
+    site.kill_replicas(removed)
+    assert ",41," not in run_command("site", "export", removed.directory, "--allow-outdated").stdout
+    site.start_replicas(absent)
+    wait_for_roles([trainer, absent, added])
+
+
+def test_absent_replica_follows_a_trainer_that_was_added_meanwhile(site, tmp_path):
+    trainer, (absent, other) = wait_for_roles(site.replicas)
+    site.kill_replicas(absent)
+    added, source = [], trainer
+    for name in ("r4", "r5"):
+        added.append(source := add_replica(site, source, tmp_path / name))
+        wait_until(lambda x=name: get_status(other)["replication"]["replicas"][x]["has_vote"])
+        wait_until_mode(source, "joint")
+    for replica in (other, trainer):
+        wait_until(
+            lambda x=replica: (
+                not run_command(
+                    "replica", "remove", source.directory, get_name(x), check=False
+                ).returncode
+            )
+        )
+        site.kill_replicas(replica)
+    site.start_replicas(absent)
+    wait_for_roles([absent, *added])
 
 
 def roll_back_to_a_site_without_replicas(site, tmp_path, is_rebooted=True):
@@ -469,28 +491,24 @@ def test_image_with_a_former_peer_key_confirms_nothing(tmp_path):
     with run_site(tmp_path, 1) as site:
         first = roll_back_to_a_site_without_replicas(site, tmp_path)
         site.kill_replicas(site.neighbor)
-        wait_until(lambda: get_role(site.added) == "unreachable")  # so it cannot reject the key
+        wait_until(lambda: get_role(site.added) == "unreachable")  # so it cannot restore the key
         identity = generate_peer_identity().encode_pem()
-        (Path(site.added.directory) / "identity.pem").write_bytes(identity)
+        replace_file(Path(site.added.directory) / ".shared/identity.pem", identity)
         assert get_first_post_status(site, first) != 200
         assert site.wait_for_exit(first) == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="RP6: nothing tells an isolated image that it is old"
-)
-def test_image_from_before_the_first_replica_confirms_nothing_in_isolation(tmp_path):
+def test_isolated_image_keeps_its_posts_until_a_replica_stops_it(tmp_path):
+    """After a reboot, nothing tells it from a site that never had replicas."""
     with run_site(tmp_path, 1) as site:
         first = roll_back_to_a_site_without_replicas(site, tmp_path)
         site.kill_replicas(site.neighbor, site.added)
-        assert get_first_post_status(site, first) != 200
+        assert get_first_post_status(site, first) == 200
+        site.start_replicas(site.added)
+        assert site.wait_for_exit(first) == 1
+        assert ",42," in run_command("site", "export", first.directory, "--allow-outdated").stdout
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="RP22: without a majority, the last known tokens apply",
-)
 def test_rotated_token_reads_no_status_at_a_replica_without_a_majority(site):
     trainer, (outdated, follower) = wait_for_roles(site.replicas)
     site.kill_replicas(outdated)
@@ -498,7 +516,11 @@ def test_rotated_token_reads_no_status_at_a_replica_without_a_majority(site):
     site.kill_replicas(trainer, follower)
     site.start_replicas(outdated)
     wait_until(lambda: send_request(outdated, "/healthz").status == 200)
-    assert send_request(outdated, "/v1/status").status != 200
+    for path in ("/v1/status", "/metrics"):
+        assert send_request(outdated, path).status == 503
+    assert (
+        "replica recover" in run_command("site", "doctor", outdated.directory, check=False).stdout
+    )
 
 
 def test_site_that_runs_an_earlier_release_gets_no_replica(tmp_path):
@@ -514,7 +536,7 @@ def test_running_trainer_outlasts_invalid_peer_keys(site):
     trainer, followers = wait_for_roles(site.replicas)
     for replica in (trainer, *followers):
         (Path(replica.directory) / "identity.pem").write_text("invalid")
-        wait_for_problem(replica, "replica_files_differ", replica)
+        wait_for_problem(replica, "replica_file_ignored", replica)
     step = get_json(trainer, "/v1/status")["step"]
     wait_until(lambda: get_json(trainer, "/v1/status")["step"] > step + 6)
     wait_until(lambda: "replica_stalled" not in list_problem_codes(trainer))

@@ -30,6 +30,7 @@ from tests.support.cluster import (
 from tests.support.replicas import (
     export_readings,
     get_name,
+    get_status,
     post_reading,
     run_site,
     wait_for_problem,
@@ -65,7 +66,7 @@ def test_site_waits_for_the_last_holder_of_rolled_back_changes(site, tmp_path):
     faults.restore_image(tmp_path / "image", Path(rolled_back.directory))
     site.start_replicas(rolled_back, lagging)
     cause = f"an election needs all of them; no answer from {get_name(holder)}"
-    wait_until(lambda: cause in str(get_json(rolled_back, "/v1/status")))
+    wait_until(lambda: cause in str(get_status(rolled_back)))
     deadline = time.monotonic() + 5
     while time.monotonic() < deadline:
         assert post_reading(rolled_back, TIMESTAMP + 60, 42).status == 503

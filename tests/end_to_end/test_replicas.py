@@ -26,6 +26,7 @@ from tests.support.cluster import (
 from tests.support.replicas import (
     export_readings,
     get_role,
+    get_status,
     list_replicas,
     observe_steps,
     post_reading,
@@ -88,7 +89,8 @@ def test_minority_answers_503_and_settings_replicate(tmp_path, timestamp):
                 signal_site(follower.pid, signal.SIGSTOP)
             wait_until(lambda: send_request(trainer, "/v1/forecast").status == 503)
             assert post_reading(trainer, timestamp, 1).status == 503
-            assert "no majority" in get_json(trainer, "/v1/status")["problems"][0]
+            assert "no majority" in get_status(trainer)["problems"][0]
+            assert send_request(trainer, "/v1/status").status == 503
             wait_until_mode(cluster.sites["b"], "local_only")
             for follower in followers:
                 signal_site(follower.pid, signal.SIGCONT)
@@ -107,11 +109,13 @@ def test_minority_answers_503_and_settings_replicate(tmp_path, timestamp):
         run_command("site", "source", followers[0].directory, "feed", "--flow-column", "n")
         run_command("site", "join", followers[1].directory, region / "region.toml")
         for name in ("identity-next.pem", "card.toml", "sources.toml"):
-            assert len({Path(each.directory, name).read_bytes() for each in followers}) == 1
+            paths = [Path(each.directory, ".shared", name) for each in followers]
+            assert len({path.read_bytes() for path in paths}) == 1
         run_command("site", "block", followers[0].directory, "b")
         wait_until_mode(trainer, "local_only")
-        settings_path = Path(followers[1].directory) / "site.toml"
-        settings_path.write_text(settings_path.read_text().replace(trainer.read_token, "x" * 16))
+        text = run_command("site", "settings", followers[0].directory).stdout
+        (tmp_path / "edited.toml").write_text(text.replace(trainer.read_token, "x" * 16))
+        run_command("site", "apply", followers[1].directory, tmp_path / "edited.toml")
         for replica in (trainer, *followers):
             wait_until(lambda each=replica: send_request(each, "/v1/status").status == 401)
             assert send_request(replica, "/v1/status", token="x" * 16).status == 200

@@ -158,7 +158,7 @@ def test_a_stalled_directory_delays_no_start_and_starts_once_it_responds(tmp_pat
     with run_cluster(tmp_path) as cluster:  # the first start needs all replicas
         replicas = cluster.sites["a"].list_replicas()
         wait_until(lambda: all(get_json(replica, "/v1/forecast") for replica in replicas))
-    path = tmp_path / "sites/a/site.toml"
+    path = tmp_path / "sites/a" / ("site.toml" if replica_count == 1 else "listen.toml")
     original_path = path.replace(tmp_path / "original.toml")
     os.mkfifo(path)
     with run_cluster(tmp_path) as cluster:

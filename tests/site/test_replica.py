@@ -253,7 +253,7 @@ def test_follower_with_a_stalled_disk_does_not_answer_from_its_stores(
 def test_request_outlasts_a_slow_update_of_the_files(trainer, monkeypatch):
     configuration, disk_ready = trainer.replica.configuration, threading.Event()
     wait_until(lambda: configuration.has_current_files)
-    monkeypatch.setattr(configuration.files, "update_files", lambda _: disk_ready.wait())
+    monkeypatch.setattr(configuration.files, "write_values", lambda *_: disk_ready.wait())
     loop, configuration.written = configuration.service.loop, None
     try:
         waiting = asyncio.run_coroutine_threadsafe(configuration.wait_for_files(), loop)

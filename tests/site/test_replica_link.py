@@ -3,13 +3,14 @@ import socket
 import ssl
 import threading
 from contextlib import closing, suppress
+from functools import partial
 
 import pytest
 import uvloop
 
 from splitcast.region.certificates import generate_peer_identity
 from splitcast.region.replica_settings import REPLICATION_IDENTITY_FILE, ReplicaSettings
-from splitcast.site.replica import link
+from splitcast.site.replica import keys, link
 
 TCP_REPAIR = 19
 GREETING = link.Greeting("control", ReplicaSettings(name="r1", host="", port=1), "r2")
@@ -35,18 +36,22 @@ def lookups(monkeypatch):
 
 def test_silent_name_and_silent_address_delay_no_connection(tmp_path, lookups):
     (tmp_path / REPLICATION_IDENTITY_FILE).write_bytes(generate_peer_identity().encode_pem())
-    client = link.create_tls_context(tmp_path, ssl.PROTOCOL_TLS_CLIENT)
-    server = link.create_tls_context(tmp_path, ssl.PROTOCOL_TLS_SERVER)
+    keys.create_replica_key(tmp_path, GREETING.recipient)
+    open_link = partial(
+        link.open_link, greeting=GREETING, find_refusal=keys.Registry().find_refusal
+    )
+    client = keys.create_tls_context(tmp_path, ssl.PROTOCOL_TLS_CLIENT)
+    server = keys.create_tls_context(tmp_path, ssl.PROTOCOL_TLS_SERVER)
 
     async def connect_replicas(port):
         loop, accepted = asyncio.get_running_loop(), asyncio.Queue()
         for _ in range(5):
             with suppress(TimeoutError):
-                await asyncio.wait_for(link.open_link(client, ["dead"], port, GREETING), 0.05)
+                await asyncio.wait_for(open_link(client, ["dead"], port), 0.05)
         listener = await loop.create_server(
             lambda: link.Link(accepted.put_nowait), "127.0.0.2", port, ssl=server
         )
-        outbound = await link.open_link(client, ["alive"], port, GREETING)
+        outbound = await open_link(client, ["alive"], port)
         inbound = await accepted.get()
         assert await inbound.read_record(link.Greeting) == GREETING
         for each in (inbound, outbound):

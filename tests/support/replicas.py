@@ -4,12 +4,16 @@ import http.client
 import signal
 import threading
 import time
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from types import SimpleNamespace
 
+from msgspec import json, msgpack
+
 from splitcast.cluster.inventory import build_inventory
+from splitcast.errors import StorageError
 from splitcast.region.replica_settings import read_replica_settings
+from splitcast.site.replica import control
 from tests.support.cluster import (
     create_two_site_region,
     get_json,
@@ -25,8 +29,20 @@ def list_replicas(cluster, site_id):
     return cluster.sites[site_id].list_replicas()
 
 
+def get_status(replica):
+    """Like `site doctor`, it also gets the status of a replica without a lease."""
+    if status := get_json(replica, "/v1/status"):
+        return status
+    directory = Path(replica.directory)
+    with suppress(StorageError):
+        if settings := read_replica_settings(directory):
+            reply = control.send_request(directory, settings, control.GetSiteStatus())
+            return json.decode(json.encode(msgpack.decode(reply.result)))
+    return {}
+
+
 def get_role(replica):
-    return get_json(replica, "/v1/status")["replication"]["role"]
+    return get_status(replica)["replication"]["role"]
 
 
 def wait_for_roles(replicas):
@@ -127,7 +143,7 @@ def get_name(replica):
 
 def wait_for_problem(replica, code, subject):
     def list_problems():
-        details = get_json(replica, "/v1/status").get("problem_details", [])
+        details = get_status(replica).get("problem_details", [])
         return [(problem["code"], problem["subject"]) for problem in details]
 
     wait_until(lambda: (code, get_name(subject)) in list_problems(), description=code)

@@ -65,6 +65,7 @@ def run_commands(directory: Path, kinds: list[str], base_port: int) -> Record:
         *[(clients.change_token, 0.3), (clients.change_annotation, 0.5)] * 2,
         *[(clients.post_reading, 0.4)] * 3,
         (clients.change_block, 5.0),
+        (clients.apply_settings, 1.0),
         (clients.change_members, 5.0),
     ]
     for replica in replicas:
@@ -109,6 +110,8 @@ def main() -> None:
     record = run_commands(arguments.directory, kinds, arguments.base_port)
     succeeded_count = sum(command.has_succeeded for command in record.commands)
     print(f"{succeeded_count} of {len(record.commands)} commands succeeded")
+    applied = [each.has_succeeded for each in record.commands if "/applied" in each.key]
+    print(f"{sum(applied)} of {len(applied)} copies of the settings were applied")
     for kind in dict.fromkeys(kinds):
         faults = [fault for fault in record.faults if fault.kind == kind]
         posts, steps = (

@@ -78,6 +78,20 @@ class Clients:
             "block/", is_blocked, replica, lambda: replica.run_command("site", name, neighbor_id)
         )
 
+    def apply_settings(self) -> None:
+        """Add a token to a printed copy, which other commands outdate meanwhile.
+
+        If an outdated copy applied, it would revive a token, delete one, or revert a block.
+        """
+        number, (printer, replica) = next(self._numbers), random.choices(self._replicas, k=2)
+        key, token = f"token/applied{number}", f"applied-token-{number:08}"
+        if not (text := printer.run_command("site", "settings")):
+            return
+        path = self._replicas[1].directory.with_name("edited.toml")
+        path.write_text(text.replace("read_tokens = [", f'read_tokens = ["{token}",'))
+        if self._run(key, True, replica, lambda: replica.run_command("site", "apply", path)):
+            self._tokens[key] = token
+
     def change_members(self) -> None:
         """Add a fourth replica, run it for a moment, and remove it."""
         name = f"extra{next(self._numbers)}"
@@ -167,7 +181,7 @@ class Clients:
         self.observe_access(replica, key_count=10**6)
         self.observe_annotations(replica, key_count=10**6)
         self.observe_readings(replica, key_count=10**6)
-        settings = tomllib.loads((replica.directory / "site.toml").read_text())
+        settings = tomllib.loads(replica.run_command("site", "settings"))
         self._add_answers(replica, get_time(), {"block/": bool(settings["blocked_neighbors"])})
 
     def _run(self, key: str, is_present: bool, replica: Process, command: Callable) -> object:

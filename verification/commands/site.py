@@ -1,7 +1,6 @@
 """The processes of one replicated site and its neighbor, driven by the command line and HTTP."""
 
 import subprocess
-import tomllib
 from contextlib import suppress
 from pathlib import Path
 
@@ -15,8 +14,7 @@ class Process:
 
     def __init__(self, site: Site, name: str) -> None:
         self.site, self.name, self.directory = site, name, Path(site.directory)
-        settings = tomllib.loads((self.directory / "site.toml").read_text())
-        self.operator_token = settings["operator_tokens"][0]
+        self.operator_token = self.run_command("site", "token", "operator").strip()
         self.server: subprocess.Popen | None = None
 
     def start_server(self) -> None:

@@ -101,7 +101,7 @@ class Router:
             if not self._backend.has_current_access() and self._find_endpoint(request).permission:
                 if future := self._backend.wait_for_access():
                     return Retry(future)
-                self._require_diagnostic(request)
+                raise _build_access_error()
             endpoint = self._authorize_request(request)
             is_held = request.path in DIAGNOSTIC_PATHS and self._backend.get_forecast() is None
             if is_held and (future := self._backend.wait_for_forecast()):  # the step is changing
@@ -164,13 +164,6 @@ class Router:
                 raise _build_access_error() from None
             raise
 
-    def _require_diagnostic(self, request: Request) -> None:
-        """A replica without a majority tells why, and answers nothing else."""
-        if request.path == b"/v1/forecast":  # it has none, so the answer is a 503 with the cause
-            return
-        if request.path not in DIAGNOSTIC_PATHS or self._verify_token("read", request).name:
-            raise _build_access_error()
-
     def _submit_job(self, endpoint: Endpoint, request: Request) -> asyncio.Future[bytes]:
         start_job: StartJob = partial(self._backend.forward_request, request)
         if endpoint.thread == "server":
@@ -205,7 +198,7 @@ class Router:
 def _build_access_error() -> HttpError:
     message = (
         "no majority of the site's replicas is reachable, so this one's tokens may be outdated; "
-        "use another replica, and see `splitcast site doctor`"
+        "use another replica, and run `splitcast site doctor` on this one's machine"
     )
     return HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
 

@@ -77,6 +77,8 @@ SITE_COMMANDS = {
     "join": "enrollment:join_region",
     "block": "enrollment:block_neighbor",
     "unblock": "enrollment:unblock_neighbor",
+    "settings": "settings:print_settings",
+    "apply": "settings:apply_settings",
     "token": "credentials:print_token",
     "add-token": "named_tokens:add_token",
     "list-tokens": "named_tokens:list_tokens",

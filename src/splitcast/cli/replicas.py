@@ -34,6 +34,7 @@ from splitcast.site.replica.control import (
     send_when_started,
 )
 from splitcast.site.replica.editing import edit_site
+from splitcast.site.replica.keys import register_key
 from splitcast.site.replica.link import CONNECT_TIMEOUT_S, open_replication_listener
 from splitcast.storage.lock import is_site_running
 from splitcast.storage.readings import ReadingStore
@@ -94,9 +95,9 @@ def add_replica(
             convert_site(directory, settings)
     # Its reply follows the first election, and has the newest removals.
     status = send_when_started(directory, settings, ChangeConfiguration()).status
-    addresses = {key: (other.host, other.port) for key, other in status.replicas.items()}
+    addresses = {each: (other.host, other.port) for each, other in status.replicas.items()}
     added = _plan_replica(name, host, base_port, addresses, status.removed)
-    copy_replica(directory, new_directory, added, peer_port=base_port, api_port=base_port + 1)
+    key = copy_replica(directory, new_directory, added, peer_port=base_port, api_port=base_port + 1)
     write_api_identity(new_directory, [host])
     load_site_configuration(new_directory).record_parameters()
     member = Member(host=host, port=added.port, is_voter=not serving_only)
@@ -105,8 +106,13 @@ def add_replica(
     except SplitcastError:
         shutil.rmtree(new_directory)
         raise
-    if not serving_only:
-        edit_site(directory, partial(_add_address, (host, base_port)))
+
+    def record_member(files: Path) -> None:
+        register_key(files, key, status.replicas)
+        if not serving_only:
+            _add_address((host, base_port), files)
+
+    edit_site(directory, record_member)
     click.echo(
         f"Added {added.name}. Move {new_directory} to {host}, and start it there: "
         f"splitcast site run {shlex.quote(str(new_directory))}"

@@ -21,8 +21,14 @@ from splitcast.protocol.messages import HELLO_SIZE, ProtocolError, compute_edge_
 from splitcast.region.annotations import read_annotations
 from splitcast.region.approval import review_manifest
 from splitcast.region.detector_details import read_detector_details
+from splitcast.region.documents import has_document_cache
 from splitcast.region.manifest import SiteEntry
-from splitcast.region.replica_settings import LOG_DIRECTORY
+from splitcast.region.replica_settings import (
+    LOG_DIRECTORY,
+    REPLICA_KEY_FILE,
+    REPLICATION_IDENTITY_FILE,
+    read_replica_settings,
+)
 from splitcast.region.site_configuration import (
     API_KEY_FILE,
     IDENTITY_FILE,
@@ -36,6 +42,10 @@ from splitcast.site.history_loader import get_loadable_end
 from splitcast.site.loss_monitor import read_loss_problems
 from splitcast.site.monitor import list_space_problems
 from splitcast.site.neighbor_problems import CAUSES, list_neighbor_problems
+from splitcast.site.replica import control
+from splitcast.site.replica.document_cache import list_ignored_files
+from splitcast.site.replica.migration import REJECTED_SUFFIX
+from splitcast.site.replica.problems import list_file_problems
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.environment import has_store
 from splitcast.storage.lock import is_site_running
@@ -119,7 +129,8 @@ def _check_directory(configuration: SiteConfiguration) -> Iterator[Finding]:
         yield Finding("manifest", True, "consistent", "it matches this site's key and card")
     except InputError as error:
         yield Finding("manifest", False, "inconsistent", str(error))
-    for path in (directory / name for name in (SETTINGS_FILE, IDENTITY_FILE, API_KEY_FILE)):
+    names = SETTINGS_FILE, IDENTITY_FILE, API_KEY_FILE, REPLICATION_IDENTITY_FILE, REPLICA_KEY_FILE
+    for path in (directory / name for name in names):
         if path.exists() and path.stat().st_mode & 0o077:
             yield Finding("secrets", False, "exposed", f"run chmod 600 {path}")
 
@@ -133,6 +144,11 @@ def _check_edited_files(configuration: SiteConfiguration) -> Iterator[Finding]:
         read_detector_details,
         read_saved_descriptions,
     ]
+    directory = configuration.directory
+    if has_document_cache(directory) and (replica := read_replica_settings(directory)):
+        rejected_names = sorted(path.name for path in directory.glob(f"*{REJECTED_SUFFIX}"))
+        problems = list_file_problems(replica.name, list_ignored_files(directory), rejected_names)
+        yield from map(_convert_problem, problems)
     for read_file in readers:
         try:
             read_file(configuration.directory)
@@ -209,6 +225,20 @@ def _format_problem(problem: Problem) -> str:
 
 
 def _fetch_status(configuration: SiteConfiguration) -> SiteStatus:
+    """A replica without a lease accepts no token, but answers the key in its directory."""
+    try:
+        return _request_status(configuration)
+    except OSError:
+        directory = configuration.directory
+        if (replica := read_replica_settings(directory)) and is_site_running(directory):
+            with suppress(StorageError):
+                reply = control.send_request(directory, replica, control.GetSiteStatus())
+                if not (status := msgspec.msgpack.decode(reply.result, type=SiteStatus)).serving:
+                    return status
+        raise
+
+
+def _request_status(configuration: SiteConfiguration) -> SiteStatus:
     context = None
     if tls_files := configuration.api_tls_files:
         context = ssl.create_default_context(cafile=tls_files[0])

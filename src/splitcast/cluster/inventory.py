@@ -16,14 +16,14 @@ import msgspec
 from msgspec.structs import replace
 
 from splitcast.errors import InputError, SplitcastError
+from splitcast.region.documents import CACHE_VERSION_FILE
 from splitcast.region.files import PRIVATE_MODE, replace_file
 from splitcast.region.manifest import SiteEntry
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
-from splitcast.region.replica_settings import ORIGINS_FILE, read_replica_settings
+from splitcast.region.replica_settings import CacheVersion, read_replica_settings
 from splitcast.region.site_configuration import (
     API_CERTIFICATE_FILE,
     REPLICA_FILE,
-    SETTINGS_FILE,
     get_api_url,
     get_configuration_version,
     load_site_configuration,
@@ -109,16 +109,6 @@ def describe_site(site_directory: Path, entry: SiteEntry) -> ClusterSite:
     )
 
 
-class _Origin(msgspec.Struct):
-    history: dict[int, int] | None = None
-
-
-class _Origins(msgspec.Struct):
-    """The part of ORIGINS_FILE that is used. The module that writes it would import NumPy."""
-
-    files: dict[str, _Origin]
-
-
 class _DirectorySnapshot(NamedTuple):
     version: Hashable
     settings_position: tuple[float, int]
@@ -195,29 +185,26 @@ class SiteWatcher:
         if not (is_local or path in self._snapshots or os.path.exists(path / REPLICA_FILE)):
             return None
         (path if path == self._first_directory else path / REPLICA_FILE).stat()
-        origins_path = path / ORIGINS_FILE
-        origins_time = origins_path.stat().st_ctime_ns if origins_path.exists() else None
-        version = get_configuration_version(path), origins_time
+        position = _read_settings_position(path)
+        version = get_configuration_version(path), position
         if previous := self._snapshots.get(path):
             if previous.version == version:
                 return previous
             self._entry = load_site_configuration(path).manifest.sites.get(
                 self.site_id, self._entry
             )
-        position = _read_settings_position(path)
         return _DirectorySnapshot(version, position, describe_site(path, self._entry))
 
 
 def _read_settings_position(directory: Path) -> tuple[float, int]:
-    """Return the log position of the newest change that the directory's site.toml includes."""
+    """Return the log position of the newest change that the directory's settings include."""
     if not (directory / REPLICA_FILE).exists():
         return math.inf, 0
     try:
-        origins = msgspec.json.decode((directory / ORIGINS_FILE).read_bytes(), type=_Origins)
+        content = (directory / CACHE_VERSION_FILE).read_bytes()
+        return msgspec.json.decode(content, type=CacheVersion).position
     except (FileNotFoundError, msgspec.MsgspecError):
         return 0, 0
-    origin = origins.files.get(SETTINGS_FILE)
-    return max(origin.history.items()) if origin and origin.history else (0, 0)
 
 
 def watch_sites(

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from splitcast.cluster.inventory import REPLICAS_DIRECTORY, SITES_DIRECTORY
-from splitcast.cluster.replica_directory import copy_replica, found_group, get_listen_host
+from splitcast.cluster.replica_directory import copy_founding_replica, found_group, get_listen_host
 from splitcast.cluster.site_directory import (
     create_settings,
     initialize_site_directory,
@@ -123,7 +123,7 @@ def _write_replicas(directory: Path, site_id: str, plans: list[_ReplicaPlan]) ->
     found_group(first_directory, plans[0].settings, members)
     for settings, peer_port, _ in plans[1:]:
         replica_directory = directory / REPLICAS_DIRECTORY / site_id / settings.name
-        copy_replica(first_directory, replica_directory, settings, peer_port, peer_port + 1)
+        copy_founding_replica(first_directory, replica_directory, settings, peer_port)
 
 
 def _plan_replicas(manifest: Manifest, deployment: Deployment) -> dict[str, list[_ReplicaPlan]]:

@@ -3,16 +3,16 @@
 import ipaddress
 import time
 from contextlib import ExitStack, closing
+from functools import partial
 from pathlib import Path
 
-from msgspec import json
+from msgspec import json, toml
 from msgspec.structs import replace
 
-from splitcast.cluster.site_directory import update_card
 from splitcast.errors import InputError, StorageError
 from splitcast.region.certificates import generate_peer_identity
 from splitcast.region.files import PRIVATE_MODE, replace_file, sync_directory
-from splitcast.region.membership import CARD_FILE, read_card
+from splitcast.region.membership import CARD_FILE, SiteCard
 from splitcast.region.replica_settings import (
     FIRST_REPLICA_NAME,
     REPLICATION_IDENTITY_FILE,
@@ -27,17 +27,33 @@ from splitcast.region.site_configuration import (
     is_loopback,
     load_site_configuration,
     read_settings,
-    write_settings,
+    write_listen_settings,
 )
+from splitcast.region.table import decode_text
 from splitcast.replication.applier import ApplyEntries
+from splitcast.replication.configuration import (
+    Change,
+    Position,
+    Values,
+    apply_change,
+    compute_edits,
+)
 from splitcast.replication.election import GENERATION_SHIFT, compute_recovery_epoch
 from splitcast.replication.log import Base, Log, StoreMark, VoteRecord, build_first_base
 from splitcast.replication.messages import Group, Member, Standing
 from splitcast.site.fencing import NOTICE_FILE, save_notice
-from splitcast.site.replica.configuration_files import read_unedited_origins, write_origins
 from splitcast.site.replica.control import find_running_replicas, is_port_in_use, list_members
-from splitcast.site.replica.documents import list_shared_files
-from splitcast.site.replica.migration import migrate_files
+from splitcast.site.replica.document_cache import DocumentCache, move_into_cache, read_cached_values
+from splitcast.site.replica.documents import FILE_PREFIX, read_all_values
+from splitcast.site.replica.editing import edit_cache
+from splitcast.site.replica.keys import (
+    REGISTRY_KEY,
+    Endorsement,
+    Registry,
+    create_replica_key,
+    register_key,
+)
+from splitcast.site.replica.migration import upgrade_directory
 from splitcast.site.replica.repair import restore_intact_store
 from splitcast.site.replica.stores import StoreAccess
 from splitcast.storage.checkpoints import CheckpointStore
@@ -83,26 +99,27 @@ def convert_site(directory: Path, settings: ReplicaSettings) -> None:
         with closing(ReplicaLogStore(state_directory)) as log_store:
             # A restored site's store has the index of its former group.
             mark = StoreMark(readings.get_applied_index())
-            _start_sole_group(log_store, settings, mark, Log(VoteRecord(), Base(), [], 0, None))
+            _start_sole_group(log_store, settings, mark, Log(VoteRecord(), Base(), [], 0, None), {})
             save_notice(directory, log_store.load_log().vote.epoch >> GENERATION_SHIFT)
         _mark_as_replica(directory, settings)
 
 
 def _mark_as_replica(directory: Path, settings: ReplicaSettings) -> None:
-    _write_replication_identity(directory)
+    values = read_all_values(directory) | _replace_keys(directory, settings.name)
+    write_listen_settings(directory, read_settings(directory))
+    DocumentCache(directory).write_files(values)
     write_replica_settings(directory, settings)  # a running site acts on it at once
-    write_origins(directory, read_unedited_origins(directory))
+    move_into_cache(directory, values)
 
 
 def copy_replica(
     source: Path, directory: Path, settings: ReplicaSettings, peer_port: int, api_port: int
-) -> None:
-    """Write a replica with the keys and settings of `source`, and with no state."""
+) -> Endorsement:
+    """Write a replica with the documents of `source` and no state. Return its key to register."""
     if directory.exists() and any(directory.iterdir()):
         raise InputError(f"{directory} is not empty; choose a new directory")
     (directory / STATE_DIRECTORY).mkdir(mode=0o700, parents=True)
-    names = [*list_shared_files(source), REPLICATION_IDENTITY_FILE]
-    names += [path.name for path in source.glob(NOTICE_FILE)]
+    names = [REPLICATION_IDENTITY_FILE, *(path.name for path in source.glob(NOTICE_FILE))]
     for name in (*names, API_CERTIFICATE_FILE, API_KEY_FILE):
         path = find_api_key(source) if name == API_KEY_FILE else source / name
         replace_file(directory / name, path.read_bytes(), path.stat().st_mode & 0o777)
@@ -111,18 +128,29 @@ def copy_replica(
     site_settings = read_settings(source)
     if site_settings.https == "never" and is_loopback(site_settings.api_host):
         site_settings = replace(site_settings, https="auto")  # plain HTTP was meant for loopback
-    write_settings(directory, replace(site_settings, **addresses))
+    write_listen_settings(directory, replace(site_settings, **addresses))
+    key = create_replica_key(directory, settings.name, endorser=source)
     write_replica_settings(directory, settings)
-    write_origins(directory, read_unedited_origins(directory))
+    DocumentCache(directory).write_values(read_cached_values(source))
     sync_directory(directory.parent)
+    return key
+
+
+def copy_founding_replica(
+    source: Path, directory: Path, settings: ReplicaSettings, peer_port: int
+) -> None:
+    """Like `copy_replica`, before the first start of `source`."""
+    key = copy_replica(source, directory, settings, peer_port, peer_port + 1)
+    edit_cache(source, partial(register_key, owner=key))
 
 
 def recover_replica(directory: Path, settings: ReplicaSettings, accept_loss: bool) -> None:
     """Make a stopped replica the site's only one, with all of its log, committed or not."""
-    configuration = load_site_configuration(directory)
-    state_directory = configuration.state_directory
-    interval_s = configuration.manifest.parameters.interval_s
     with lock_site_directory(directory), ExitStack() as stack:
+        upgrade_directory(directory)
+        configuration = load_site_configuration(directory)
+        state_directory = configuration.state_directory
+        interval_s = configuration.manifest.parameters.interval_s
         restore_intact_store(configuration)
         checkpoints = stack.enter_context(closing(CheckpointStore(state_directory)))
         readings = stack.enter_context(closing(ReadingStore(state_directory, interval_s)))
@@ -141,18 +169,27 @@ def recover_replica(directory: Path, settings: ReplicaSettings, accept_loss: boo
             latest = readings.get_latest_timestamp()
             loss = Loss(latest or 0, int(time.time()), latest and latest + interval_s)
             replace_file(state_directory / LOSS_FILE, json.encode(loss))
-        migrate_files(directory, log_store, log)
         first_index = (log.mark if log.mark and is_current else log.base).index + 1
         job = ApplyEntries(first_index, log.list_entries(first_index, log.last_index), True)
         mark = StoreAccess(checkpoints, readings).run_job(job).mark
         assert mark
         mark = replace(mark, index=max(log.last_index, readings.get_applied_index()))
-        _write_replication_identity(directory)  # which excludes the former replicas
-        _start_sole_group(log_store, settings, mark, log)
-        card, peer_port = read_card(directory / CARD_FILE), configuration.settings.peer_port
-        if (settings.name, settings.host) == (FIRST_REPLICA_NAME, card.host):
-            peer_port = card.peer_port  # which NAT may forward to another
-        update_card(directory, host=settings.host, peer_port=peer_port, replica_addresses=())
+        values = log.find_configuration(log.last_index).get_values() or read_cached_values(
+            directory
+        )
+        values |= _plan_card(values, settings, configuration.settings.peer_port)
+        values |= _replace_keys(directory, settings.name)  # which excludes the former replicas
+        version = _start_sole_group(log_store, settings, mark, log, values)
+        DocumentCache(directory).write_values(values, version)
+
+
+def _plan_card(values: Values, settings: ReplicaSettings, peer_port: int) -> Values:
+    """Return the card of a site whose only replica has `settings`."""
+    card = toml.decode(decode_text(values[FILE_PREFIX + CARD_FILE], CARD_FILE), type=SiteCard)
+    if (settings.name, settings.host) == (FIRST_REPLICA_NAME, card.host):
+        peer_port = card.peer_port  # which NAT may forward to another
+    card = replace(card, host=settings.host, peer_port=peer_port, replica_addresses=())
+    return {FILE_PREFIX + CARD_FILE: toml.encode(card)}
 
 
 def _find_loss(directory: Path, own_name: str, log: Log, has_readings: bool) -> str | None:
@@ -187,17 +224,29 @@ def _check_recovery(directory: Path, settings: ReplicaSettings, log: Log) -> Non
 
 
 def _start_sole_group(
-    log_store: ReplicaLogStore, settings: ReplicaSettings, mark: StoreMark, former_log: Log
-) -> None:
+    log_store: ReplicaLogStore,
+    settings: ReplicaSettings,
+    mark: StoreMark,
+    former_log: Log,
+    values: Values,
+) -> Position:
+    """Return the position of the new log's base. Without `values`, the first start sets them."""
     epoch, index = compute_recovery_epoch(former_log.vote.epoch, time.time()), mark.index + 1
     member, former = Member(host=settings.host, port=settings.port, has_vote=True), former_log.group
     names = (name for name in (*former.removed_names, *former.members) if name != settings.name)
     group = Group({settings.name: member}, removed_names=tuple(names))
-    base = Base(index, epoch, group, index, former_log.find_configuration(former_log.last_index))
+    configuration = former_log.find_configuration(former_log.last_index)
+    if edits := compute_edits(configuration.get_values(), values):
+        change = Change("recovery", configuration.version, edits)
+        configuration = apply_change(configuration, change, (epoch, index))
     vote = VoteRecord(epoch, None, Standing.ADMITTED)
+    base = Base(index, epoch, group, index, configuration)
     log_store.reset_log(vote, base, replace(mark, index=index))
+    return epoch, index
 
 
-def _write_replication_identity(directory: Path) -> None:
+def _replace_keys(directory: Path, name: str) -> Values:
+    """Write the keys of a new group, and return its registry."""
     identity = generate_peer_identity().encode_pem()
     replace_file(directory / REPLICATION_IDENTITY_FILE, identity, PRIVATE_MODE)
+    return {REGISTRY_KEY: json.encode(Registry().register_key(create_replica_key(directory, name)))}

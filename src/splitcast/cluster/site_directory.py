@@ -5,7 +5,6 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-from msgspec import toml
 from msgspec.structs import replace
 
 from splitcast.errors import InputError
@@ -33,7 +32,6 @@ from splitcast.region.site_configuration import (
     write_settings,
 )
 from splitcast.region.site_files import lock_site_files
-from splitcast.site.replica.revisions import find_revision, replace_revision
 from splitcast.storage.checkpoints import initialize_checkpoints
 
 
@@ -88,8 +86,7 @@ def write_api_identity(directory: Path, hosts: Iterable[str]) -> None:
 def update_card(directory: Path, **changes: Any) -> None:
     card = replace(read_card(directory / CARD_FILE), **changes)
     validate_site(card.site_id, card.build_entry())
-    revision = find_revision(CARD_FILE, (directory / CARD_FILE).read_bytes())
-    replace_file(directory / CARD_FILE, replace_revision(CARD_FILE, toml.encode(card), revision))
+    write_toml(directory / CARD_FILE, card)
 
 
 def start_certificate_rotation(directory: Path) -> str:

@@ -9,13 +9,16 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from splitcast.errors import InputError, OutdatedSiteError
+from splitcast.region.documents import has_document_cache
 from splitcast.region.files import read_toml, write_toml
 from splitcast.region.site_configuration import REPLICA_FILE, Port
 
 REPLICA_VERSION = 1
 GENERATION_VERSION = 1
 REPLICATION_IDENTITY_FILE = "replication.pem"  # the same on all of a site's replicas
-ORIGINS_FILE = ".shared-files.json"  # the state from which each shared file was last written
+REPLICA_KEY_FILE = "replica-key.pem"  # each replica's own
+REGISTRY_FILE = "replica-keys.json"  # in the cache of the documents
+ORIGINS_FILE = ".shared-files.json"  # only in a replica of release 0.6.0 or earlier
 GENERATION_FILE = ".generation.toml"
 LOG_DIRECTORY = "replication"  # in state/
 FIRST_REPLICA_NAME = "r1"
@@ -28,6 +31,10 @@ class ReplicaSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     name: ReplicaName
     host: str  # at which the other replicas and clients reach it; it listens on peer_host
     port: Port
+
+
+class CacheVersion(Struct, frozen=True):
+    position: tuple[int, int]  # in the log, of the last change that the cached documents include
 
 
 class _Generation(Struct, frozen=True):
@@ -44,7 +51,8 @@ def read_replica_settings(directory: Path) -> ReplicaSettings | None:
     path = directory / REPLICA_FILE
     if path.exists():
         return read_toml(path, ReplicaSettings, REPLICA_VERSION)
-    if (directory / ORIGINS_FILE).exists():  # on its own, it would be a second trainer
+    # On its own, it would be a second trainer. `replica add` may have just written `path`.
+    if (has_document_cache(directory) or (directory / ORIGINS_FILE).exists()) and not path.exists():
         raise InputError(
             f"{path} is missing; write it again, with this replica's name, host and port"
         )

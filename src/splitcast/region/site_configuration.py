@@ -13,7 +13,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar
 
-from msgspec import UNSET, Meta, Struct, UnsetType
+from msgspec import Meta, Struct
 from msgspec.structs import asdict, replace
 
 from splitcast.errors import InputError
@@ -56,6 +56,7 @@ CONFIGURATION_FILES = (
     DETAILS_FILE,
 )
 LOCAL_SETTINGS = ("peer_host", "peer_port", "api_host", "api_port", "https")  # of each replica
+OBSOLETE_SETTINGS = ("replica_revision",)  # in a replica of 0.6.0, and in its backups
 MIN_PEER_BUDGET = 5_000
 DEFAULT_PEER_BUDGET = 50_000
 
@@ -66,7 +67,6 @@ HttpsMode = Literal["auto", "always", "never"]  # auto: HTTPS unless api_host is
 
 
 class SiteSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    replica_revision: str | UnsetType = UNSET  # see site/replica/revisions.py
     format_version: int = SETTINGS_VERSION
     site_id: str
     peer_host: str = "127.0.0.1"  # listen address; the manifest has the advertised one
@@ -214,12 +214,13 @@ def compute_fingerprint(certificate_pem: str) -> str:
     return hashlib.sha256(certificate_der).hexdigest()
 
 
-def read_settings(directory: Path) -> SiteSettings:
+def read_settings(directory: Path, **defaults: object) -> SiteSettings:
     documents = get_document_directory(directory)
-    defaults: dict[str, object] = {"operator_tokens": _derive_operator_tokens(documents)}
+    defaults["operator_tokens"] = _derive_operator_tokens(documents)
     if documents != directory:
         defaults |= asdict(read_toml(directory / LISTEN_FILE, ListenSettings, SETTINGS_VERSION))
-    return read_toml(documents / SETTINGS_FILE, SiteSettings, SETTINGS_VERSION, **defaults)
+    path = documents / SETTINGS_FILE
+    return read_toml(path, SiteSettings, SETTINGS_VERSION, OBSOLETE_SETTINGS, **defaults)
 
 
 def write_listen_settings(directory: Path, settings: SiteSettings) -> None:

@@ -5,9 +5,11 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from splitcast.errors import InputError, ReplicaUnavailableError, StorageError
-from splitcast.region.documents import get_document_directory, has_document_cache
-from splitcast.region.files import PRIVATE_MODE, lock_file, replace_file
-from splitcast.region.site_configuration import IDENTITY_FILE
+from splitcast.region.documents import DOCUMENT_NAMES, get_document_directory, has_document_cache
+from splitcast.region.files import PRIVATE_MODE, PUBLIC_MODE, lock_file, replace_file
+from splitcast.region.manifest_file import MANIFEST_FILE
+from splitcast.region.membership import CARD_FILE
+from splitcast.region.site_configuration import IDENTITY_FILE, read_settings, write_settings
 
 
 @contextmanager
@@ -21,6 +23,17 @@ def lock_site_files(directory: Path, timeout_s: float | None = None) -> Iterator
             path = get_document_directory(directory) / IDENTITY_FILE
             stack.enter_context(lock_file(path, timeout_s))
         yield
+
+
+def copy_cached_documents(directory: Path, destination: Path) -> None:
+    """Write the documents of the replica in `directory` as a site without replicas has them."""
+    for name in DOCUMENT_NAMES:
+        if (path := get_document_directory(directory) / name).exists():
+            mode = PUBLIC_MODE if name in (MANIFEST_FILE, CARD_FILE) else PRIVATE_MODE
+            replace_file(destination / name, path.read_bytes(), mode)
+        else:
+            (destination / name).unlink(missing_ok=True)
+    write_settings(destination, read_settings(directory))  # with this replica's addresses
 
 
 def transform_file(directory: Path, name: str, transform: Callable[[bytes], bytes]) -> None:

@@ -1,8 +1,8 @@
 """The site's configuration as replicated state: tokens, blocks, annotations and settings by key.
 
 A change is a compare-and-set on the whole configuration, so it takes effect only on the state on
-which it was planned. Each item keeps the log position of its last change. That tells whether an
-item has changed since the state on which a hand edit was made.
+which it was planned. Each item keeps the log position of its last change. That tells whether a
+document has changed since `site settings` printed it.
 """
 
 from collections.abc import Iterator, Mapping
@@ -32,6 +32,11 @@ class Configuration(Struct, frozen=True):
 
     def get_values(self) -> Values:
         return {key: item.value for key, item in self.items.items() if item.value is not None}
+
+    def get_forgotten_position(self) -> Position:
+        """Return a position after which every deletion is still recorded."""
+        deletions = [item.position for item in self.items.values() if item.value is None]
+        return min(deletions) if len(deletions) >= MAX_DELETED_ITEM_COUNT else (0, 0)
 
     def includes_change(self, position: Position) -> bool:
         return position[1] <= self.history.get(position[0], 0)
@@ -63,30 +68,6 @@ def apply_change(current: Configuration, change: Change, position: Position) -> 
 
 def compute_edits(before: Mapping[str, bytes], after: Mapping[str, bytes]) -> Edits:
     return {key: after.get(key) for key in {**before, **after} if before.get(key) != after.get(key)}
-
-
-def rebase_edits(
-    base: Values, base_history: dict[int, int] | None, edited: Values, current: Configuration
-) -> tuple[Edits, list[str]]:
-    """Return the edits of `base` whose keys have not changed since, and the keys of the others.
-
-    Without `base_history`, only the values and the deletions tell what has changed. A revocation
-    always applies.
-    """
-    edits: Edits = {}
-    conflicts, origin = [], Configuration(history=base_history or {})
-    for key, value in compute_edits(base, edited).items():
-        present = current.items.get(key) or Item(None, (0, 0))
-        if value == present.value:
-            continue
-        is_known = origin.includes_change(present.position) or (
-            base_history is None and present.value is not None
-        )
-        if (is_known and base.get(key) == present.value) or _is_revocation(key, value):
-            edits[key] = value
-        else:
-            conflicts.append(key)
-    return edits, conflicts
 
 
 def _list_orphan_edits(current: Configuration, orphan: Configuration) -> Iterator[str]:

@@ -21,11 +21,17 @@ import msgspec
 
 from splitcast.errors import CorruptStoreError, InputError, StorageError
 from splitcast.model.parameters import SHIPPED_WEIGHTS, resolve_weights_source
+from splitcast.region.documents import has_document_cache
 from splitcast.region.files import PRIVATE_MODE, replace_file, sync_directory
 from splitcast.region.manifest_file import MANIFEST_FILE
-from splitcast.region.replica_settings import REPLICATION_IDENTITY_FILE, start_generation
+from splitcast.region.replica_settings import (
+    REPLICA_KEY_FILE,
+    REPLICATION_IDENTITY_FILE,
+    start_generation,
+)
 from splitcast.region.site_configuration import (
     IDENTITY_FILE,
+    LISTEN_FILE,
     NEXT_IDENTITY_FILE,
     REPLICA_FILE,
     SETTINGS_FILE,
@@ -37,7 +43,7 @@ from splitcast.region.site_configuration import (
     reset_access,
     write_settings,
 )
-from splitcast.region.site_files import lock_site_files
+from splitcast.region.site_files import copy_cached_documents, lock_site_files
 from splitcast.storage.checkpoints import CheckpointStore, ReadingsMark
 from splitcast.storage.commit_marker import open_version_marker
 from splitcast.storage.environment import require_stores
@@ -60,7 +66,8 @@ MEMBER_PATTERN = re.compile(
     r"\w[\w.-]*\.(toml|pem)|weights-[0-9a-f]{16}\.npz|state/(checkpoints|readings)/data\.mdb|"
     + re.escape(SCREENING_MEMBER)
 )
-REPLICA_FILES = (REPLICA_FILE, REPLICATION_IDENTITY_FILE)  # a restored site has no replicas
+# A restored site has no replicas.
+REPLICA_FILES = (REPLICA_FILE, LISTEN_FILE, REPLICA_KEY_FILE, REPLICATION_IDENTITY_FILE)
 MAX_FRAME_DELAY_S = 3  # from a saved step to the time at which a neighbor records it
 ARCHIVE_ERRORS = (zipfile.BadZipFile, zlib.error, EOFError, KeyError, RuntimeError, ValueError)
 
@@ -112,6 +119,8 @@ def create_backup(site_directory: Path, destination: Path) -> tuple[Path, Backup
             name = path.relative_to(site_directory).as_posix()
             if MEMBER_PATTERN.fullmatch(name) and name not in REPLICA_FILES:
                 shutil.copy(path, snapshot / name)
+        if has_document_cache(site_directory):
+            copy_cached_documents(site_directory, snapshot)
         checkpoints = CheckpointStore(configuration.state_directory, allows_read_only=True)
         with closing(checkpoints):
             checkpoints.copy_snapshot(snapshot / STATE_DIRECTORY)
@@ -183,7 +192,7 @@ def restore_backup(
     those may have been revoked later. Without `accept_loss`, it may raise LossError.
     `report_losses` runs before a corrupt store is replaced, since no repetition could name them.
     """
-    if (site_directory / REPLICA_FILE).exists():
+    if (site_directory / REPLICA_FILE).exists() or has_document_cache(site_directory):
         raise InputError(
             f"{site_directory} is a replica, whose state must equal the others'. To restore "
             "readings, pass --readings-only. To repair this replica, delete its state/ and start "
@@ -356,6 +365,8 @@ def _check_same_site(staging: Path, site_directory: Path) -> SiteConfiguration:
     for name in (SETTINGS_FILE, MANIFEST_FILE):
         if site_directory != staging and (site_directory / name).exists():
             shutil.copyfile(site_directory / name, staging / name)
+    if has_document_cache(site_directory):
+        copy_cached_documents(site_directory, staging)
     try:
         configuration = load_site_configuration(staging)
         if (actual := describe_site(configuration)) != expected:

@@ -1,9 +1,10 @@
-"""Commits changes of the replicated configuration, and updates the files."""
+"""Commits changes of the replicated configuration, and updates the cache of the documents."""
 
 import asyncio
 import math
 import secrets
 import threading
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -13,34 +14,36 @@ from msgspec import json
 from splitcast.engine.model_settings import parse_model_settings
 from splitcast.errors import InputError, ReplicaUnavailableError, SplitcastError
 from splitcast.region.site_configuration import SiteConfiguration
-from splitcast.replication.configuration import Change, Configuration, Edits, compute_edits
-from splitcast.site.replica import documents
-from splitcast.site.replica.configuration_files import REJECTED_SUFFIX, ConfigurationFiles, Plan
+from splitcast.replication.configuration import Change, Configuration, Edits, Values, compute_edits
+from splitcast.replication.messages import Group
+from splitcast.site.replica import documents, keys, migration
+from splitcast.site.replica.document_cache import DocumentCache, list_ignored_files
 from splitcast.site.replica.service import DISK_TIMEOUT_S, ELECTION_TIMEOUT_S, ReplicaService
 from splitcast.site.replica.stores import PRESERVED_DIRECTORY
 from splitcast.transport.system_clock import read_monotonic
 
 RETRY_DELAY_S = 1.0
-SCAN_PERIOD_S = 30.0  # for edits that the kernel does not report
-WRITER_POLL_PERIOD_S = 0.05  # nor does it report that a file is closed
+MIN_RETRY_DELAY_S = 0.1  # a failed write is a change of the directory, which requests an update
+SCAN_PERIOD_S = 30.0
 MIN_FILE_TIMEOUT_S = 2.0
+
+Plan = Callable[[Configuration], Edits]
 
 
 class ConfigurationService:
     """`run_file_updates` has its own thread. The other methods run on the event loop."""
 
-    service: ReplicaService  # which needs the initial values of `files` first
+    service: ReplicaService
 
-    def __init__(self, configuration: SiteConfiguration) -> None:
-        self.files = ConfigurationFiles(
-            configuration.directory, configuration.settings, self._commit_from_thread
-        )
+    def __init__(self, configuration: SiteConfiguration, cached_values: Values) -> None:
+        self.files = DocumentCache(configuration.directory, cached_values)
         self.update_needed = threading.Event()
         self.error: str | None = None  # of the last update of the files
+        self.ignored_names: list[str] = []
         self.rejected_names: list[str] = []
         self.diverged_names: list[str] = []
         self._diverged_directory = configuration.state_directory / PRESERVED_DIRECTORY
-        self._directory, self._settings = configuration.directory, configuration.settings
+        self._directory = configuration.directory
         self.written: Configuration | None = None  # to the files
         self._file_waiters: list[asyncio.Event] = []
 
@@ -102,24 +105,49 @@ class ConfigurationService:
             access, timeout_s, has_failed = self.service.access, RETRY_DELAY_S, False
             try:
                 if read_monotonic() < access.expiry:
-                    self.files.update_files(access.configuration)
-                    for name in self.files.open_names:
-                        if self.files.lacks_change(name, access.configuration):
-                            raise InputError(f"another process has {name} open for writing")
-                    self.written, self.error, timeout_s = access.configuration, None, SCAN_PERIOD_S
-            except (SplitcastError, OSError) as error:
-                self.error, has_failed = str(error), not isinstance(error, ReplicaUnavailableError)
+                    committed = access.configuration
+                    self.files.write_values(committed.get_values(), committed.version)
+                    self.written, self.error, timeout_s = committed, None, SCAN_PERIOD_S
+            except OSError as error:
+                self.error, has_failed = str(error), True
             self.service.node.health.lacks_weights = self._lacks_weights(access.configuration)
             timeout_s = RETRY_DELAY_S if self.service.node.health.lacks_weights else timeout_s
-            if self.files.open_names and read_monotonic() < access.expiry:
-                timeout_s = WRITER_POLL_PERIOD_S
             with suppress(RuntimeError):  # the loop was closed meanwhile
                 self.service.loop.call_soon_threadsafe(self._finish_update, has_failed)
-            paths = self._directory.glob(f"*{REJECTED_SUFFIX}")
+            with suppress(OSError):
+                self.ignored_names = list_ignored_files(self._directory)
+            paths = self._directory.glob(f"*{migration.REJECTED_SUFFIX}")
             self.rejected_names = sorted(path.name for path in paths)
             self.diverged_names = sorted(path.name for path in self._diverged_directory.glob("*"))
             for event in waiters:
                 self.service.loop.call_soon_threadsafe(event.set)
+            if has_failed:
+                time.sleep(MIN_RETRY_DELAY_S)
+
+    async def run_own_changes(self) -> None:
+        """Commit what this replica has queued, its key, and the removals of others, forever."""
+        service, node = self.service, self.service.node
+        queued_edits = await asyncio.to_thread(migration.read_queued_edits, self._directory)
+        while True:
+            if await service.wait_until(lambda: node.has_caught_up, SCAN_PERIOD_S):
+                with suppress(SplitcastError, OSError):
+                    for edit in queued_edits:
+                        values = (await self.commit_plan(edit.plan_edits)).get_values()
+                    if queued_edits:
+                        await asyncio.to_thread(
+                            migration.finish_queued_edits, self._directory, values
+                        )
+                        queued_edits = []
+                    plan = partial(self._plan_registry, node.log.group, node.log.committed_group)
+                    if not node.log.vote.is_removed and plan(service.access.configuration):
+                        await self.commit_plan(plan)
+                await asyncio.sleep(RETRY_DELAY_S)
+
+    def _plan_registry(self, group: Group, committed_group: Group, current: Configuration) -> Edits:
+        registry = keys.decode_registry(current)
+        planned = registry.register_key(self.service.links.own_key, group.members)
+        planned = planned.merge_registry(keys.Registry({}, committed_group.removed_names))
+        return {} if planned == registry else {keys.REGISTRY_KEY: json.encode(planned)}
 
     def _lacks_weights(self, configuration: Configuration) -> bool:
         model = configuration.get_values().get(f"{documents.SETTING_PREFIX}model", b"{}")
@@ -138,8 +166,5 @@ class ConfigurationService:
         self, name: str, transform: Callable[[bytes], bytes], current: Configuration
     ) -> Edits:
         values = documents.group_by_file(current.get_values()).get(name, {})
-        content = transform(documents.encode_file(name, values, self._settings))
+        content = transform(documents.encode_file(name, values))
         return compute_edits(values, documents.decode_file(name, content))
-
-    def _commit_from_thread(self, plan: Plan) -> Configuration:
-        return asyncio.run_coroutine_threadsafe(self.commit_plan(plan), self.service.loop).result()

@@ -17,11 +17,11 @@ from splitcast.replication.configuration import Change, Configuration
 from splitcast.replication.messages import Group, MemberChange
 from splitcast.replication.status import ReplicationStatus
 from splitcast.site.replica.commands import Barrier, ChangeReadings, RecordLoss
+from splitcast.site.replica.keys import create_tls_context, read_known_keys
 from splitcast.site.replica.link import (
     CONNECT_TIMEOUT_S,
     LINK_ERRORS,
     Greeting,
-    create_tls_context,
     open_link,
 )
 
@@ -33,6 +33,10 @@ LOOPBACK_HOSTS = {"0.0.0.0": "127.0.0.1", "::": "::1"}
 
 class GetStatus(Struct, frozen=True, array_like=True, tag="GetStatus"):
     pass
+
+
+class GetSiteStatus(Struct, frozen=True, array_like=True, tag="GetSiteStatus"):
+    """The result is that of /v1/status, which a replica without a lease gives to no token."""
 
 
 class VerifyStores(Struct, frozen=True, array_like=True, tag="VerifyStores"):
@@ -52,6 +56,7 @@ Request = (
     | MemberChange
     | ChangeConfiguration
     | GetStatus
+    | GetSiteStatus
     | VerifyStores
 )
 
@@ -70,6 +75,7 @@ class ReplicaUnreachableError(StorageError):
 def send_request(directory: Path, replica: ReplicaSettings, request: Request) -> Reply:
     """Ask `replica`, with the key in `directory`."""
     context = create_tls_context(directory, ssl.PROTOCOL_TLS_CLIENT)
+    registry = read_known_keys(directory)
     subject = f"replica {replica.name} at {replica.host}, port {replica.port}"
     hosts = [replica.host]
     if replica == read_replica_settings(directory):  # behind NAT, its own host may not reach it
@@ -79,7 +85,7 @@ def send_request(directory: Path, replica: ReplicaSettings, request: Request) ->
     async def exchange_messages() -> Reply:
         try:
             greeting = Greeting("request", replica, replica.name)
-            link = await open_link(context, hosts, replica.port, greeting)
+            link = await open_link(context, hosts, replica.port, greeting, registry.find_refusal)
         except LINK_ERRORS as error:
             raise ReplicaUnreachableError(f"{subject} does not answer: {error!r}") from error
         try:
@@ -133,7 +139,7 @@ def find_running_replicas(directory: Path, group: Group) -> list[ReplicaSettings
             return send_request(directory, replica, GetStatus()).status.role
         except ReplicaUnreachableError:
             return None
-        except StorageError:  # it has the site's key, but another name or release
+        except StorageError:  # it has another name or release, or refuses this directory's key
             return "unreachable"
 
     with ThreadPoolExecutor(len(replicas) or 1) as executor:

@@ -5,6 +5,7 @@ from contextlib import suppress
 
 from msgspec import msgpack
 
+from splitcast.engine.status import SiteStatus
 from splitcast.errors import InputError, ReplicaUnavailableError, SplitcastError
 from splitcast.replication.configuration import Change, Configuration
 from splitcast.replication.messages import MemberChange
@@ -15,6 +16,7 @@ from splitcast.site.replica.control import (
     REQUEST_TIMEOUT_S,
     START_TIMEOUT_S,
     ChangeConfiguration,
+    GetSiteStatus,
     Reply,
     Request,
     VerifyStores,
@@ -26,11 +28,21 @@ _TIMEOUTS = REQUEST_TIMEOUT_S, START_TIMEOUT_S
 
 
 async def answer_request(
-    configuration: ConfigurationService, get_status: Callable[[], ReplicationStatus], link: Link
+    configuration: ConfigurationService,
+    get_status: Callable[[], ReplicationStatus],
+    get_site_status: Callable[[], SiteStatus],
+    link: Link,
 ) -> None:
     service, result, current, cause = configuration.service, b"", None, None
+    frame = await link.read_frame()
+    if refusal := service.links.find_service_refusal(link):
+        status = ReplicationStatus(name="", role="unreachable", epoch=0, bytes_sent=0, replicas={})
+        link.write_frame(msgpack.encode(Reply(status, error=refusal)))
+        return
     try:
-        match request := _REQUEST_DECODER.decode(await link.read_frame()):
+        match request := _REQUEST_DECODER.decode(frame):
+            case GetSiteStatus():
+                result = msgpack.encode(get_site_status())
             case VerifyStores():
                 await service.verify_stores()
             case Barrier() if service.log_writer.error:

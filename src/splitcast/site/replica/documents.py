@@ -1,15 +1,14 @@
-"""The shared files of a site's directory as the keys and values of its replicated configuration.
+"""The documents of a site as the keys and values of its replicated configuration.
 
 annotation/ID                              an entry of annotations.toml
 block/NEIGHBOR                             an entry of blocked_neighbors
-file/NAME                                  any other shared file
+file/NAME                                  any other document, or the registry of the replicas' keys
 grant/approved_fingerprints/FINGERPRINT/NEIGHBOR
 grant/named_tokens/DIGEST/NAME
 grant/SCOPE_tokens/TOKEN                   with the number of older tokens as its value
 setting/NAME                               any other setting that is not local
 """
 
-import os
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
@@ -26,23 +25,25 @@ from splitcast.region.annotations import (
     read_annotations,
 )
 from splitcast.region.detector_details import DETAILS_FILE, read_detector_details
+from splitcast.region.documents import DOCUMENT_NAMES
+from splitcast.region.files import PRIVATE_MODE
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
 from splitcast.region.membership import CARD_FILE, read_card
+from splitcast.region.replica_settings import REGISTRY_FILE
 from splitcast.region.site_configuration import (
     IDENTITY_FILE,
     LOCAL_SETTINGS,
     NEXT_IDENTITY_FILE,
-    REPLICA_FILE,
     SETTINGS_FILE,
     SOURCES_FILE,
     SiteSettings,
     read_settings,
 )
-from splitcast.replication.configuration import BLOCK_PREFIX, GRANT_PREFIX, Edits, Values
-from splitcast.site.replica.revisions import REVISION_KEY, replace_revision
+from splitcast.replication.configuration import BLOCK_PREFIX, GRANT_PREFIX, Values
 from splitcast.transport.identity import TlsIdentity
 
 TOKEN_SETTINGS = ("read_tokens", "write_tokens", "operator_tokens")
+CACHED_NAMES = (*DOCUMENT_NAMES, REGISTRY_FILE)
 REQUIRED_FILES = (SETTINGS_FILE, MANIFEST_FILE, IDENTITY_FILE, CARD_FILE)
 ANNOTATION_PREFIX, FILE_PREFIX, SETTING_PREFIX = "annotation/", "file/", "setting/"
 
@@ -58,16 +59,6 @@ _VALIDATORS: dict[str, Callable[[Path], object]] = {  # each gets the directory
 }
 
 
-def list_shared_files(directory: Path) -> list[str]:
-    return sorted(
-        name
-        for name in os.listdir(directory)
-        if name in (IDENTITY_FILE, NEXT_IDENTITY_FILE) or name.endswith(".toml")
-        if not (name == REPLICA_FILE or name.startswith("."))
-        if name.isprintable()  # a key must be UTF-8
-    )
-
-
 def group_by_file(values: dict[str, Value]) -> dict[str, dict[str, Value]]:
     groups: dict[str, dict[str, Value]] = {}
     for key, value in values.items():
@@ -81,12 +72,26 @@ def get_file_name(key: str) -> str:
     return ANNOTATIONS_FILE if key.startswith(ANNOTATION_PREFIX) else SETTINGS_FILE
 
 
+def read_all_values(directory: Path) -> Values:
+    return {
+        key: value for name in CACHED_NAMES for key, value in read_values(directory, name).items()
+    }
+
+
+def write_files(directory: Path, values: Values, local_settings: SiteSettings) -> None:
+    """Write the documents as a site without replicas has them."""
+    for name, group in group_by_file(values).items():
+        if name in CACHED_NAMES:
+            (directory / name).touch(PRIVATE_MODE)
+            (directory / name).write_bytes(encode_file(name, group, local_settings))
+
+
 def read_values(directory: Path, name: str) -> Values:
     """Raise InputError if the file is invalid. An absent one has no values."""
-    if not (directory / name).exists():
+    if not (directory / name).is_file():
         return {}
     if name == SETTINGS_FILE:
-        return split_settings(read_settings(directory))
+        return split_settings(read_settings(directory, peer_port=0, api_port=0))  # a cache has none
     if name == ANNOTATIONS_FILE:
         return _split_annotations(read_annotations(directory))
     content = (directory / name).read_bytes()
@@ -99,13 +104,15 @@ def decode_file(name: str, content: bytes) -> Values:
     """For any file but site.toml."""
     if name == ANNOTATIONS_FILE:
         return _split_annotations(decode_annotations(content))
-    return {FILE_PREFIX + name: replace_revision(name, content, None)}
+    return {FILE_PREFIX + name: content}
 
 
-def encode_file(name: str, values: Values, local_settings: SiteSettings) -> bytes:
-    """`values` are those of this file."""
+def encode_file(name: str, values: Values, local_settings: SiteSettings | None = None) -> bytes:
+    """`values` are those of this file. Without `local_settings`, site.toml has no addresses."""
     if name == SETTINGS_FILE:
-        return msgspec.toml.encode(join_settings(values, local_settings))
+        fields = _join_fields(values, local_settings)
+        order = SiteSettings.__struct_fields__
+        return msgspec.toml.encode({key: fields[key] for key in order if key in fields})
     if name == ANNOTATIONS_FILE:
         return encode_annotations([json.decode(each, type=Annotation) for each in values.values()])
     return values.get(FILE_PREFIX + name, b"")
@@ -113,7 +120,6 @@ def encode_file(name: str, values: Values, local_settings: SiteSettings) -> byte
 
 def split_settings(settings: SiteSettings) -> Values:
     fields: dict[str, Any] = msgspec.to_builtins(settings)
-    fields.pop(REVISION_KEY, None)
     items: dict[str, object] = {BLOCK_PREFIX + key: True for key in fields.pop("blocked_neighbors")}
     for name in TOKEN_SETTINGS:
         tokens = reversed(fields.pop(name))
@@ -128,12 +134,16 @@ def split_settings(settings: SiteSettings) -> Values:
 
 
 def join_settings(values: Values, local_settings: SiteSettings) -> SiteSettings:
+    return msgspec.convert(_join_fields(values, local_settings), SiteSettings)
+
+
+def _join_fields(values: Values, local_settings: SiteSettings | None) -> dict[str, Any]:
     def select_items(prefix: str) -> dict[str, Any]:
         keys = sorted(key for key in values if key.startswith(prefix))
         return {key.removeprefix(prefix): json.decode(values[key]) for key in keys}
 
     fields = select_items(SETTING_PREFIX)
-    fields |= {name: getattr(local_settings, name) for name in LOCAL_SETTINGS}
+    fields |= {name: getattr(local_settings, name) for name in LOCAL_SETTINGS if local_settings}
     fields["blocked_neighbors"] = list(select_items(BLOCK_PREFIX))
     for name in TOKEN_SETTINGS:
         ranks = select_items(f"{GRANT_PREFIX}{name}/")
@@ -144,25 +154,23 @@ def join_settings(values: Values, local_settings: SiteSettings) -> SiteSettings:
     for key in select_items(f"{GRANT_PREFIX}approved_fingerprints/"):
         fingerprint, _, neighbor_id = key.partition("/")
         approved.setdefault(neighbor_id, []).append(fingerprint)
-    return msgspec.convert(fields, SiteSettings)
+    return fields
 
 
-def renumber_tokens(values: Values, edits: Edits) -> Edits:
-    """Return `edits` of `values` with consecutive ranks of tokens, as a written file has them."""
-    merged, ranks = values | edits, Edits()
-    for name in TOKEN_SETTINGS:
-        prefix = f"{GRANT_PREFIX}{name}/"
-        tokens = sorted((int(x), key) for key, x in merged.items() if x and key.startswith(prefix))
-        ranks |= {key: json.encode(rank) for rank, (old, key) in enumerate(tokens) if old != rank}
-    return edits | ranks
+def is_token_key(key: str) -> bool:
+    return key.startswith(tuple(f"{GRANT_PREFIX}{name}/" for name in TOKEN_SETTINGS))
 
 
 def describe_key(key: str) -> str:
-    """The result has no secret."""
+    """The result has no secret, apart from the last 4 characters of a token."""
     kind, _, rest = key.partition("/")
     if key.startswith(GRANT_PREFIX):
         setting, _, rest = rest.partition("/")
-        return setting if setting in TOKEN_SETTINGS else f"{setting} {rest.partition('/')[2]}"
+        return (
+            f"{setting} ...{rest[-4:]}"
+            if is_token_key(key)
+            else f"{setting} {rest.partition('/')[2]}"
+        )
     return f"{kind} {rest}"
 
 

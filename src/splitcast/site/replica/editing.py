@@ -4,8 +4,8 @@ import os
 import shutil
 import tempfile
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -28,11 +28,6 @@ from splitcast.site.replica.commands import (
     create_command_id,
     decode_result,
 )
-from splitcast.site.replica.configuration_files import (
-    ConfigurationFiles,
-    read_unedited_origins,
-    write_origins,
-)
 from splitcast.site.replica.control import (
     POLL_PERIOD_S,
     REQUEST_TIMEOUT_S,
@@ -42,6 +37,8 @@ from splitcast.site.replica.control import (
     send_request,
     send_when_started,
 )
+from splitcast.site.replica.document_cache import CARD_HEADER, DocumentCache, read_cached_values
+from splitcast.site.replica.migration import upgrade_directory
 from splitcast.storage.lock import is_site_running, lock_site_directory, lock_store
 from splitcast.storage.operations import Operation, OperationResult
 from splitcast.storage.readings import ReadingStore
@@ -53,37 +50,56 @@ MIN_COPY_SPACE_BYTES = 32 << 20
 CARD_TIMEOUT_S = 5.0
 
 Result = TypeVar("Result")
+VersionedEdit = Callable[[Path, Configuration | None], Result]
 
 
 def edit_site(
     directory: Path, edit: Callable[[Path], Result], replica: ReplicaSettings | None = None
 ) -> Result:
-    """Call `edit` with a directory of the site's current shared files, and commit its changes.
+    """Call `edit` with a directory of the site's current documents, and commit its changes.
 
     No concurrent change is lost. On a replicated site, `edit` gets a copy, and may be called again.
     The command goes to `replica`, or to that of `directory`, or if that is stopped, to another.
     """
-    if (replica := replica or _find_replica(directory)) is None:
+    return edit_versioned_site(directory, lambda files, _: edit(files), replica)
+
+
+def edit_versioned_site(
+    directory: Path, edit: VersionedEdit[Result], replica: ReplicaSettings | None = None
+) -> Result:
+    """Like `edit_site`. `edit` also gets the committed configuration, once the site has a log."""
+    if replica is None:
         with lock_site_files(directory):
-            result = edit(directory)
-            if read_replica_settings(directory):  # or a copy would repeat it as a hand edit
-                write_origins(directory, read_unedited_origins(directory))
-            return result
-    settings, deadline = read_settings(directory), time.monotonic() + REQUEST_TIMEOUT_S
+            if read_replica_settings(directory) is None:
+                return edit(directory, None)
+            if (replica := _find_replica(directory)) is None:
+                with lock_site_directory(directory):  # the first start reads the cache once
+                    upgrade_directory(directory)
+                    return edit_cache(directory, lambda files: edit(files, None))
+    deadline = time.monotonic() + REQUEST_TIMEOUT_S
     current = send_when_started(directory, replica, ChangeConfiguration()).configuration
     while time.monotonic() < deadline:
         assert current
-        result, edits = _edit_copy(directory, current, settings, edit)
+        result, edits = _edit_copy(directory, current.get_values(), edit, current)
         if not edits:
             return result
         request = ChangeConfiguration(Change(create_command_id(), current.version, edits))
         if (current := send_when_started(directory, replica, request).configuration) is None:
-            if card := edits.get(documents.FILE_PREFIX + CARD_FILE):  # the operator sends it on
+            if card := edits.get(key := documents.FILE_PREFIX + CARD_FILE):
                 with suppress(StorageError), lock_site_directory(directory):  # if it is stopped
-                    files = ConfigurationFiles(directory, settings, lambda _: Configuration())
-                    files.write_file(CARD_FILE, card)
+                    upgrade_directory(directory)
+                    DocumentCache(directory).write_card({key: card})
             return result
     raise ReplicaUnavailableError("nothing was changed, because other changes kept coming first")
+
+
+def edit_cache(directory: Path, edit: Callable[[Path], Result]) -> Result:
+    """Change the documents with which a stopped replica will begin its site's log."""
+    values = read_cached_values(directory)
+    result, edits = _edit_copy(directory, values, lambda files, _: edit(files), None)
+    edited = {key: value for key, value in (values | edits).items() if value is not None}
+    DocumentCache(directory).write_values(edited)
+    return result
 
 
 def read_site(directory: Path, read_files: Callable[[Path], Result]) -> Result:
@@ -106,15 +122,17 @@ def wait_for_card(directory: Path) -> None:
     if not (read_replica_settings(directory) and is_site_running(directory)):
         return
 
-    def read_content(files: Path) -> Values:
-        return documents.decode_file(CARD_FILE, (files / CARD_FILE).read_bytes())
+    def read_content(files: Path) -> bytes:
+        path = files / CARD_FILE
+        return path.read_bytes().removeprefix(CARD_HEADER) if path.exists() else b""
 
     deadline = time.monotonic() + CARD_TIMEOUT_S
     while edit_site(directory, read_content) != read_content(directory):
         if time.monotonic() > deadline:
             raise ReplicaUnavailableError(
                 f"the change is committed, but this replica cannot write {directory / CARD_FILE}; "
-                f"send another replica's {CARD_FILE} to the manifest's maintainer"
+                f"send the output of `splitcast site settings {directory} {CARD_FILE}` to the "
+                "manifest's maintainer"
             )
         time.sleep(POLL_PERIOD_S)
 
@@ -179,7 +197,7 @@ class ReadingWriter:
 
 
 def _find_replica(directory: Path) -> ReplicaSettings | None:
-    """Return None for a site without replicas, and before a replicated site's first start."""
+    """Return None before the site's first start."""
     replica = read_replica_settings(directory)
     if replica is None or is_site_running(directory):
         return replica
@@ -197,8 +215,7 @@ def _find_other(directory: Path, stopped: ReplicaSettings) -> ReplicaSettings | 
     """Return a running replica that takes the commands for `stopped`, unless that was removed."""
     if not (running := find_running_replicas(directory, _read_log(directory).group)):
         return None
-    if stopped.name in send_request(directory, running[0], GetStatus()).status.removed:
-        raise InputError(f"replica {stopped.name} was removed from the site; delete {directory}")
+    send_request(directory, running[0], GetStatus())  # which fails with the cause of a refusal
     return running[0]
 
 
@@ -210,23 +227,32 @@ def _is_unstarted(log: Log) -> bool:
     return log.group.is_founding and log.last_index == 1 and log.vote.voted_for is None
 
 
-def _edit_copy(
-    directory: Path, current: Configuration, settings: SiteSettings, edit: Callable[[Path], Result]
-) -> tuple[Result, Edits]:
-    values = current.get_values()
-    # The copy has secrets, so it must reach no other disk. This one may be full.
+@contextmanager
+def create_private_directory(directory: Path) -> Iterator[Path]:
+    """Its files have secrets, so they must reach no other disk. That of `directory` may be full."""
     is_usable = os.access(WITNESS_DIRECTORY, os.W_OK)
     has_space = is_usable and shutil.disk_usage(WITNESS_DIRECTORY).free >= MIN_COPY_SPACE_BYTES
     parent = WITNESS_DIRECTORY if has_space else directory
-    with tempfile.TemporaryDirectory(dir=parent, prefix=".edit-") as copy_name:
-        copy = Path(copy_name)
-        for name, file_values in documents.group_by_file(values).items():
-            (copy / name).write_bytes(documents.encode_file(name, file_values, settings))
+    with tempfile.TemporaryDirectory(dir=parent, prefix=".edit-") as name:
+        yield Path(name)
+
+
+def _edit_copy(
+    directory: Path, values: Values, edit: VersionedEdit[Result], current: Configuration | None
+) -> tuple[Result, Edits]:
+    with create_private_directory(directory) as copy:
+        documents.write_files(copy, values, read_settings(directory))
         try:
-            result = edit(copy)
-            edited: Values = {}
-            for name in documents.list_shared_files(copy):
-                edited |= documents.read_values(copy, name)
+            result = edit(copy, current)
+            edited = documents.read_all_values(copy)
         except InputError as error:
-            raise InputError(str(error).replace(copy_name, str(directory))) from error
-    return result, compute_edits(values, edited)
+            raise InputError(str(error).replace(str(copy), str(directory))) from error
+        unknown_names = {path.name for path in copy.iterdir()}.difference(documents.CACHED_NAMES)
+        assert not unknown_names, f"DOCUMENT_NAMES lacks {unknown_names}"
+    # Releases up to 0.6.0 logged any *.toml file. Such a file stays in the log.
+    known = {
+        key: x
+        for key, x in values.items()
+        if documents.get_file_name(key) in documents.CACHED_NAMES
+    }
+    return result, compute_edits(known, edited)

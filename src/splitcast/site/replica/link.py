@@ -1,4 +1,4 @@
-"""One connection between replicas: TLS 1.3 with their shared certificate, and sized frames."""
+"""One connection between replicas: mutual TLS 1.3, and sized frames."""
 
 import asyncio
 import socket
@@ -8,17 +8,16 @@ from collections import deque
 from collections.abc import Callable, Iterable
 from functools import cache
 from itertools import chain
-from pathlib import Path
 from typing import Literal, TypeVar, cast
 
 from msgspec import MsgspecError, Struct, msgpack
 from msgspec.structs import replace
 
 from splitcast.errors import InputError
-from splitcast.region.replica_settings import REPLICATION_IDENTITY_FILE, ReplicaSettings
+from splitcast.region.replica_settings import ReplicaSettings
 from splitcast.replication.messages import Append, Entry, Message
+from splitcast.site.replica.keys import Chain, decode_chain
 from splitcast.storage.deltas import PartsCoder
-from splitcast.transport.identity import VERIFY_NO_CHECK_TIME
 from splitcast.transport.resolver import Resolver
 
 WIRE_VERSION = 3
@@ -50,6 +49,7 @@ class Link(asyncio.Protocol):
     """Not a stream, whose reader would get each message one iteration of a busy loop later."""
 
     def __init__(self, on_connected: Callable[["Link"], object] = lambda _: None) -> None:
+        self.peer_chain: Chain = []
         self._on_connected = on_connected
         self._buffer = bytearray()
         self._frames: deque[bytes] = deque()
@@ -61,6 +61,8 @@ class Link(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        if tls := transport.get_extra_info("ssl_object"):
+            self.peer_chain = decode_chain(tls.getpeercert(binary_form=True))
         self._socket = transport.get_extra_info("socket")
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
@@ -182,26 +184,12 @@ def open_replication_listener(host: str, port: int) -> socket.socket:
         raise InputError(f"cannot listen on replication port {port}: {error}") from error
 
 
-def create_tls_context(directory: Path, protocol: int) -> ssl.SSLContext:
-    path = directory / REPLICATION_IDENTITY_FILE
-    context = ssl.SSLContext(protocol)
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
-    context.check_hostname = False
-    context.verify_mode = ssl.CERT_REQUIRED
-    context.verify_flags |= VERIFY_NO_CHECK_TIME
-    try:
-        context.load_cert_chain(path, password="")
-        context.load_verify_locations(path)
-    except OSError as error:
-        raise InputError(f"cannot load {path}: {error}") from error
-    return context
-
-
 async def open_link(
     context: ssl.SSLContext,
     hosts: list[str],
     port: int,
     greeting: Greeting,
+    find_refusal: Callable[[Chain, str], str | None],
     server_name: str | None = None,
 ) -> Link:
     """Dial all addresses of `hosts` at once, since any of them may drop packets."""
@@ -226,7 +214,10 @@ async def open_link(
                     await asyncio.sleep(RESOLVER_POLL_PERIOD_S)
                 for host, attempt in attempts.items():
                     if attempt.done() and not attempt.exception():
-                        link = attempts.pop(host).result()[1]
+                        link = attempt.result()[1]
+                        if cause := find_refusal(link.peer_chain, greeting.recipient):
+                            raise ssl.SSLCertVerificationError(ssl.SSL_ERROR_SSL, cause)
+                        del attempts[host]
                         link.write_frame(msgpack.encode(greeting))
                         return link
     finally:

@@ -15,6 +15,8 @@ from functools import partial
 from pathlib import Path
 
 from splitcast.region.replica_settings import ReplicaSettings
+from splitcast.replication.configuration import Configuration
+from splitcast.replication.log import Log
 from splitcast.replication.messages import (
     Acknowledgment,
     Append,
@@ -25,6 +27,7 @@ from splitcast.replication.messages import (
     Removal,
     Vote,
 )
+from splitcast.site.replica import keys
 from splitcast.site.replica.link import (
     CONNECT_TIMEOUT_S,
     LINK_ERRORS,
@@ -32,9 +35,9 @@ from splitcast.site.replica.link import (
     Greeting,
     Link,
     Purpose,
-    create_tls_context,
     open_link,
 )
+from splitcast.transport.system_clock import read_monotonic
 
 RECONNECT_DELAY_S = 0.1
 MAX_QUEUED_MESSAGES = 4
@@ -47,15 +50,18 @@ class ReplicaLinks:
 
     receive_message: Callable[[str, Message], None]  # gets the sender's name
 
-    def __init__(self, directory: Path, settings: ReplicaSettings) -> None:
+    def __init__(self, directory: Path, settings: ReplicaSettings, log: Log) -> None:
+        self.own_key = keys.read_own_chain(directory)[-1]
         self.services: dict[Purpose, Callable[[Link], Awaitable[None]]] = {}
         self.bytes_sent = 0
         self.version_error: str | None = None  # of the last connection that was refused for it
         self.refusing_names: set[str] = set()  # whose machines run, but do not listen
-        self._settings = settings
+        self.key_refusal: tuple[float, str] | None = None  # the time and cause of the last one
+        self._settings, self._log = settings, log
+        self._registry = keys.read_known_keys(directory)
         self._members: dict[str, Member] = {}  # including former ones
-        self._client_context = create_tls_context(directory, ssl.PROTOCOL_TLS_CLIENT)
-        self._server_context = create_tls_context(directory, ssl.PROTOCOL_TLS_SERVER)
+        self._client_context = keys.create_tls_context(directory, ssl.PROTOCOL_TLS_CLIENT)
+        self._server_context = keys.create_tls_context(directory, ssl.PROTOCOL_TLS_SERVER)
         self._senders: dict[str, ReplicaSettings] = {}
         self._inbound: dict[tuple[str, Purpose], Link] = {}
         self._outbound: dict[tuple[str, str, int, Purpose], Link | deque[Message]] = {}
@@ -86,15 +92,52 @@ class ReplicaLinks:
                 route.append(message)
         self.bytes_sent += sum(link.write_messages(batch) for link, batch in batches.items())
 
+    def update_registry(self, configuration: Configuration) -> None:
+        """Learn the keys and removals in `configuration`, and end refused connections."""
+        registry = self._registry.merge_registry(keys.decode_registry(configuration))
+        if registry != self._registry:
+            self._registry = registry
+            links = [(key[0], link) for key, link in self._outbound.items()]
+            links += [(key[0], link) for key, link in self._inbound.items()]
+            for name, link in links:
+                if isinstance(link, Link) and self._find_refusal(link.peer_chain, name):
+                    link.abort()
+
+    def find_service_refusal(self, link: Link) -> str | None:
+        """Return why the other end may not send commands or get a snapshot."""
+        name = link.peer_chain[-1].name if link.peer_chain else ""
+        return self._build_registry().find_refusal(link.peer_chain, name)
+
     async def open_snapshot_link(self, leader: str) -> Link:
         sender, greeting = self._senders[leader], Greeting("snapshot", self._settings, leader)
-        return await open_link(self._client_context, [sender.host], sender.port, greeting)
+        return await self._open_link(sender.host, sender.port, greeting)
 
     async def send_notice(self, name: str, port: int, notice: str) -> None:
         """The handshake carries `notice`, and then fails."""
-        greeting, hosts = Greeting("request", self._settings, name), [self._members[name].host]
+        greeting, host = Greeting("request", self._settings, name), self._members[name].host
         with suppress(*LINK_ERRORS):
-            (await open_link(self._client_context, hosts, port, greeting, notice)).abort()
+            (await self._open_link(host, port, greeting, notice)).abort()
+
+    async def _open_link(
+        self, host: str, port: int, greeting: Greeting, server_name: str | None = None
+    ) -> Link:
+        context = self._client_context
+        return await open_link(context, [host], port, greeting, self._find_refusal, server_name)
+
+    def _find_refusal(self, chain: keys.Chain, name: str) -> str | None:
+        """A removed replica may connect, since the node only tells it of its removal."""
+        if name in self._log.committed_group.removed_names:
+            return None
+        registry = self._build_registry()
+        if (cause := registry.find_refusal(chain, name)) and name not in registry.removed_names:
+            self.key_refusal = read_monotonic(), cause
+        return cause
+
+    def _build_registry(self) -> keys.Registry:
+        """The log has a member's key before the removal of the replica that has endorsed it."""
+        logged = keys.decode_registry(self._log.find_configuration(self._log.last_index))
+        removals = keys.Registry({}, self._log.committed_group.removed_names)
+        return self._registry.merge_registry(logged).merge_registry(removals)
 
     def _find_route(self, recipient: str, message: Message) -> Link | deque[Message] | None:
         is_bulk = isinstance(message, Proposal) or (
@@ -123,9 +166,7 @@ class ReplicaLinks:
         name, host, port, purpose = key
         try:
             greeting = Greeting(purpose, self._settings, name)
-            link = self._outbound[key] = await open_link(
-                self._client_context, [host], port, greeting
-            )
+            link = self._outbound[key] = await self._open_link(host, port, greeting)
             self.refusing_names.discard(name)
             self.bytes_sent += link.write_messages(queue)
             queue.clear()
@@ -133,6 +174,11 @@ class ReplicaLinks:
         except LINK_ERRORS as error:
             if isinstance(error, ConnectionRefusedError):
                 self.refusing_names.add(name)
+            elif getattr(error, "verify_code", None):  # TLS has refused the certificate's issuer
+                self.version_error = (
+                    f"replica {name} has another replication.pem, as after `replica recover`, or "
+                    "runs release 0.6.0 or earlier: upgrade all of them"
+                )
             self._outbound[key] = deque(maxlen=0)
             await asyncio.sleep(RECONNECT_DELAY_S)
         finally:
@@ -149,8 +195,10 @@ class ReplicaLinks:
             elif greeting.recipient != self._settings.name:
                 logger.warning("replica connection refused", extra={"cause": repr(greeting)})
             elif service := self.services.get(greeting.purpose):
-                await service(link)
-            else:
+                # The service of requests sends the cause of a refusal in its reply.
+                if greeting.purpose == "request" or not self.find_service_refusal(link):
+                    await service(link)
+            elif not self._find_refusal(link.peer_chain, greeting.sender.name):
                 name = greeting.sender.name
                 self.refusing_names.discard(name)
                 if previous := self._inbound.get((name, greeting.purpose)):

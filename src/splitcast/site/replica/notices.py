@@ -5,6 +5,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from splitcast.errors import InputError
+from splitcast.region.documents import get_document_directory
 from splitcast.region.files import PRIVATE_MODE, replace_file
 from splitcast.region.membership import CARD_FILE, read_card
 from splitcast.region.replica_settings import FIRST_REPLICA_NAME
@@ -34,7 +35,9 @@ async def send_notices(directory: Path, node: Node, links: ReplicaLinks) -> None
             await asyncio.to_thread(_write_mark, directory, generation)
         if generation and name in links.refusing_names and name in node.log.group.members:
             with suppress(InputError, OSError):
-                card = await asyncio.to_thread(read_card, directory / CARD_FILE)
+                card = await asyncio.to_thread(
+                    read_card, get_document_directory(directory) / CARD_FILE
+                )
                 for notice in await asyncio.to_thread(_list_notices, directory, generation):
                     await links.send_notice(name, card.peer_port, notice)
 

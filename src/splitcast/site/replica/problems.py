@@ -19,7 +19,7 @@ from splitcast.site.replica.service import NO_MAJORITY_MESSAGE, ReplicaService
 from splitcast.site.replica.stores import PRESERVED_DIRECTORY
 from splitcast.transport.system_clock import read_monotonic
 
-TRANSFER_PROBLEM_DURATION_S = 60.0
+PROBLEM_DURATION_S = 60.0  # after a failed transfer or a refused key
 MAX_LAG_ENTRY_COUNT = 20  # 10 s of steps
 # Problems of one replica's worker, which the trainer's status does not have.
 WORKER_PROBLEM_CODES = (
@@ -34,9 +34,8 @@ _FAULTS: dict[Fault, tuple[str, Severity, str, str]] = {
     "disk_failed": (
         "replica_disk_failed",
         "critical",
-        "cannot write to its disk or to a shared file",
-        "free space on that disk, or repair it, unless that replica's replica_files_differ names "
-        "another cause",
+        "cannot write to its disk",
+        "free space on that disk, or repair it",
     ),
     "no_neighbors": (
         "replica_no_neighbors",
@@ -198,15 +197,20 @@ def select_worker_problems(name: str, problems: list[Problem]) -> Iterator[Probl
 def list_local_problems(
     name: str, configuration: ConfigurationService, transfer_failure: tuple[float, str] | None
 ) -> Iterator[Problem]:
-    if transfer_failure and read_monotonic() - transfer_failure[0] < TRANSFER_PROBLEM_DURATION_S:
+    if transfer_failure and read_monotonic() - transfer_failure[0] < PROBLEM_DURATION_S:
         message = f"replica {name} could not transfer a copy of the stores: {transfer_failure[1]}"
         remedy = "the trainer and the receiver each need room for a second copy of state/"
         yield Problem("replica_transfer_failed", "warning", message, remedy, name)
-    if causes := list(
-        filter(None, [configuration.error, *configuration.files.errors.copy().values()])
-    ):
-        message = f"the files of replica {name} differ from the site's: {'; '.join(causes)}"
+    refusal = configuration.service.links.key_refusal
+    if refusal and read_monotonic() - refusal[0] < PROBLEM_DURATION_S:
+        message, _, remedy = f"replica {name} has refused a connection: {refusal[1]}".partition(
+            "; "
+        )
+        yield Problem("replica_key_refused", "warning", message, remedy, name)
+    if cause := configuration.error:
+        message = f"replica {name} cannot update its cache of the site's documents: {cause}"
         yield Problem("replica_files_differ", "warning", message, "correct the cause", name)
+    yield from list_file_problems(name, configuration.ignored_names, configuration.rejected_names)
     if names := configuration.diverged_names:
         paths = ", ".join(f"state/{PRESERVED_DIRECTORY}/{each}" for each in names)
         message = (
@@ -217,10 +221,20 @@ def list_local_problems(
             "that should hold, and delete it"
         )
         yield Problem("replica_diverged", "critical", message, remedy, name)
-    if names := configuration.rejected_names:
-        message = f"changes that are not applied are kept at replica {name}: {', '.join(names)}"
-        remedy = (
-            "repeat the changes that should hold in the current files, keeping their "
-            'replica_revision line ("current" in a generated file), and delete those files'
+
+
+def list_file_problems(
+    name: str, ignored_names: list[str], rejected_names: list[str]
+) -> Iterator[Problem]:
+    remedy = (
+        "`splitcast site apply DIRECTORY FILE` lists what a file would change, and makes those "
+        "changes with --overwrite; then delete the file"
+    )
+    if ignored_names:
+        message = (
+            f"a replica reads no such file, so replica {name} ignores {', '.join(ignored_names)}"
         )
+        yield Problem("replica_file_ignored", "warning", message, remedy, name)
+    if rejected_names:
+        message = f"replica {name} keeps edits that were not applied: {', '.join(rejected_names)}"
         yield Problem("replica_change_rejected", "warning", message, remedy, name)

@@ -12,6 +12,7 @@ from splitcast.region.replica_settings import ReplicaSettings, read_replica_sett
 from splitcast.region.site_configuration import SiteConfiguration, load_site_configuration
 from splitcast.replication.messages import Group
 from splitcast.site.replica.control import START_TIMEOUT_S, VerifyStores, list_members, send_request
+from splitcast.site.replica.migration import upgrade_directory
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.replica_log import read_log
 
@@ -51,6 +52,7 @@ def discard_corrupt_store(
 
 
 def prepare_start(directory: Path) -> None:
+    upgrade_directory(directory)
     restore_intact_store(load_site_configuration(directory))
 
 

@@ -33,11 +33,11 @@ from splitcast.site.replica import problems
 from splitcast.site.replica.commands import ChangeReadings, RecordLoss
 from splitcast.site.replica.configuration_service import ConfigurationService
 from splitcast.site.replica.control_server import answer_request
+from splitcast.site.replica.document_cache import read_cached_values
 from splitcast.site.replica.documents import join_settings
 from splitcast.site.replica.link import open_replication_listener
 from splitcast.site.replica.links import ReplicaLinks
 from splitcast.site.replica.log_writer import LogWriter
-from splitcast.site.replica.migration import migrate_files
 from splitcast.site.replica.notices import send_notices
 from splitcast.site.replica.service import DISK_TIMEOUT_S, MAX_HOLD_S, ReplicaService
 from splitcast.site.replica.snapshots import SnapshotTransfer
@@ -86,21 +86,17 @@ class Replica:
         """
         directory, state_directory = configuration.directory, configuration.state_directory
         self._listener = open_replication_listener(configuration.settings.peer_host, settings.port)
-        links = ReplicaLinks(directory, settings)
         identity = (directory / REPLICATION_IDENTITY_FILE).read_bytes() + settings.name.encode()
         self._witness = Witness(identity)
         self._recorded_admissions: object = None
         log_writer = LogWriter(state_directory, self._witness)
         log = log_writer.open_log()
-        migrate_files(directory, log_writer.store, log)
+        links, values = ReplicaLinks(directory, settings, log), read_cached_values(directory)
         self.site_settings: SiteSettings | None = None  # as committed; None until the first lease
         self.served_configuration = configuration  # whose manifest labels the forecasts
         self._has_seen_other_manifest = False  # at a trainer; until this replica has loaded it too
-        self.configuration = ConfigurationService(configuration)
-        values, incarnation = (
-            self.configuration.files.read_initial_values(),
-            secrets.randbits(63) + 1,
-        )
+        self.configuration = ConfigurationService(configuration, values)
+        incarnation = secrets.randbits(63) + 1
         core = ReplicaCore(settings.name, log, incarnation, started_at, values, read_monotonic())
         self._snapshots = SnapshotTransfer(state_directory, core, links, channel)
         self._service = self.configuration.service = ReplicaService(
@@ -115,7 +111,7 @@ class Replica:
             is_serving=started_at == -inf,
         )
         links.services["request"] = partial(
-            answer_request, self.configuration, self._describe_replicas
+            answer_request, self.configuration, self._describe_replicas, get_site_status
         )
         self._settings, self._local_settings = settings, configuration.settings
         self._channel, self._lease_record = channel, records[1]
@@ -132,6 +128,7 @@ class Replica:
         start_thread("replica-files", self.configuration.run_file_updates)
         self._service.loop.call_soon(self._service.start_protocol, self._listener)
         links = self._service.links
+        links.start_task(self.configuration.run_own_changes())
         links.start_task(send_notices(self._directory, self._service.node, links))
 
     def attach_worker(self, stores: StoreMark) -> None:
@@ -342,6 +339,7 @@ class Replica:
         ):
             values = access.configuration.get_values()
             self.site_settings = join_settings(values, self._local_settings)
+            self._service.links.update_registry(access.configuration)
             self._on_settings()
             self.configuration.request_update()
         if isinstance(ready.job, InstallSnapshot):  # a diverged state may have been set aside

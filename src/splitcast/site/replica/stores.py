@@ -34,8 +34,7 @@ from splitcast.site.replica.commands import (
     RecordLoss,
     decode_checkpoint,
 )
-from splitcast.site.replica.configuration_files import write_values
-from splitcast.site.replica.documents import group_by_file
+from splitcast.site.replica.documents import write_files
 from splitcast.site.screening_file import SCREENING_FILE
 from splitcast.storage.checkpoints import AUDIT_RECORD_LIMIT, CheckpointStore
 from splitcast.storage.checksums import add_checksum, verify_checksum
@@ -171,8 +170,9 @@ class StoreAccess:
                         with suppress(CorruptStoreError):
                             _apply_operation(copy, command.operation, index)
                 copy.environment.sync_data()
-            for file_name, values in group_by_file(job.values).items():
-                write_values(directory, file_name, values, settings)
+            write_files(directory, job.values, settings)
+            for path in directory.iterdir():
+                sync_directory(path)  # it syncs a regular file too
             parent = self._state_directory / PRESERVED_DIRECTORY
             parent.mkdir(mode=0o700, exist_ok=True)
             directory.rename(parent / name)

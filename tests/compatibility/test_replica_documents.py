@@ -1,0 +1,87 @@
+"""The upgrade moves a replica's editable files into its cache, and keeps each unapplied edit."""
+
+import random
+import shutil
+from pathlib import Path
+
+import pytest
+
+from splitcast.region import files
+from splitcast.region.documents import DOCUMENT_NAMES
+from splitcast.region.site_configuration import read_settings
+from splitcast.site.replica import document_cache, migration
+from splitcast.site.replica.document_cache import list_ignored_files, read_cached_values
+from splitcast.site.replica.migration import upgrade_directory
+from splitcast.storage.replica_log import read_log
+from tests.compatibility.support import extract_fixture
+from tests.support.documents import ANNOTATION
+
+EDITS = {
+    "site.toml": lambda text: text.replace("read_tokens = [", f'read_tokens = ["{"n" * 16}",'),
+    "annotations.toml": lambda text: text + ANNOTATION.format("by-hand"),
+    "region.toml": lambda text: text + "invalid [",
+    "card.toml": lambda text: text.replace("127.0.0.1", "127.0.0.2"),
+}
+
+
+def read_rejected_files(directory):
+    return {path.stem: path.read_text() for path in directory.glob("*.rejected")}
+
+
+@pytest.mark.parametrize("fixture", ["0.5.0-region", "0.6.0-region"])
+@pytest.mark.parametrize("seed", range(8))
+def test_cache_has_the_log_and_each_edit_is_kept(tmp_path, monkeypatch, fixture, seed):
+    extract_fixture(fixture, tmp_path)
+    generator, directory = random.Random(seed), tmp_path / f"r{seed % 3 + 1}"
+    settings, edited = read_settings(directory), {}
+    committed = read_log(directory / "state").configuration.get_values()
+    for name in generator.sample(sorted(EDITS), seed % 5):
+        edited[name] = EDITS[name]((directory / name).read_text())
+        (directory / name).write_text(edited[name])
+    if seed == 5:
+        (directory / "annotations.toml").unlink()
+        edited["annotations.toml"] = ""
+    if seed == 6:
+        shutil.rmtree(directory / "state")
+
+    for allowed_count in range(100):  # a crash precedes each write and each deletion in turn
+        remaining = iter(range(allowed_count))
+
+        def add_crash(function, remaining=remaining):
+            def call_or_crash(*arguments, **options):
+                if next(remaining, None) is None:
+                    raise KeyboardInterrupt
+                return function(*arguments, **options)
+
+            return call_or_crash
+
+        copy = shutil.copytree(directory, tmp_path / "copy")
+        with monkeypatch.context() as patch:
+            for module in (files, document_cache, migration):
+                patch.setattr(module, "replace_file", add_crash(files.replace_file))
+            patch.setattr(Path, "unlink", add_crash(Path.unlink))
+            try:
+                upgrade_directory(copy)
+                is_complete = True
+            except KeyboardInterrupt:
+                is_complete = False
+        upgrade_directory(copy)
+        assert read_cached_values(copy).items() >= committed.items()
+        assert read_settings(copy) == settings
+        assert read_rejected_files(copy) == edited
+        assert list_ignored_files(copy) == []
+        assert {path.name for path in copy.iterdir()} & set(DOCUMENT_NAMES) == {"card.toml"}
+        shutil.rmtree(copy)
+        if is_complete or seed > 1:
+            break
+    assert is_complete or seed > 1
+
+
+def test_lost_cache_is_written_from_the_log(tmp_path):
+    extract_fixture("0.6.0-region", tmp_path)
+    upgrade_directory(directory := tmp_path / "r1")
+    values = read_cached_values(directory)
+    shutil.rmtree(directory / ".shared")
+    upgrade_directory(directory)
+    assert read_settings(directory).read_tokens
+    assert read_cached_values(directory).keys() >= {key for key in values if "setting/" not in key}
