@@ -27,7 +27,7 @@ class DelayingHandler(BaseHTTPRequestHandler):
             super().handle()
 
     def do_GET(self):
-        if self.path != "/readyz":
+        if not self.path.startswith("/readyz"):
             self.server.paths.append(self.path)
             time.sleep(self.server.response_delay_s)
         self.send_response_only(200)

@@ -5,6 +5,8 @@ from functools import partial
 from http import HTTPStatus
 from time import monotonic
 
+import numpy as np
+
 from splitcast.api import forecast_schema
 from splitcast.api.authentication import Grant
 from splitcast.api.backend import ServingBackend
@@ -60,7 +62,7 @@ class ForecastService:
         return EventStream(authorize, partial(self.answer_query, query), min_interval_s)
 
     def get_readiness(self, call: ServerCall) -> object:
-        if self._backend.get_forecast() is None:
+        if (forecast := self._backend.get_forecast()) is None:
             if (future := self._backend.wait_for_forecast()) is not None:
                 return Retry(future)
             message = "the site is not serving forecasts; /v1/status has the cause"
@@ -70,6 +72,10 @@ class ForecastService:
             raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
         if self._backend.is_catching_up():
             message = "this replica has not caught up with the trainer since its start"
+            raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
+        lacks_readings = forecast.latest_reading is None or np.isnan(forecast.values).all()
+        if lacks_readings and call.get_parameters().get("exclude") != "readings":
+            message = "the site has no readings to forecast from; import or post some"
             raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
         return Probe("ready")
 
@@ -105,8 +111,11 @@ class ForecastService:
                 permission=None,
                 handler=self.get_readiness,
                 summary="The site serves forecasts",
+                query=forecast_schema.ReadinessQuery,
                 response=Probe,
-                other_statuses={503: f"{_NOT_SERVING}, or its forecast is outdated"},
+                other_statuses={
+                    503: f"{_NOT_SERVING}, has no readings, or its forecast is outdated",
+                },
             ),
         ]
 

@@ -40,6 +40,13 @@ class StreamQuery(Selection):
     ] = 0.0
 
 
+class ReadinessQuery(Struct):
+    exclude: Annotated[
+        Literal["readings"] | None,
+        describe("A site without readings is then ready, so that a proxy lets its first post in"),
+    ] = None
+
+
 class Forecast(Struct):
     site_id: Annotated[str, describe("The site that answers")]
     step: Annotated[int, describe("The saved step whose weights produced the forecast")]

@@ -1,8 +1,10 @@
 """The life cycle of the HTTP API."""
 
 import asyncio
+import time
 
 from splitcast.api.backend import ServingBackend
+from splitcast.api.certificate_expiry import list_expiry_problems
 from splitcast.api.connection import HttpConnection
 from splitcast.api.https_connection import HttpsConnection
 from splitcast.api.limits import ApiCounters, ApiLimits, ConnectionLimiter
@@ -10,6 +12,7 @@ from splitcast.api.listener import Listener
 from splitcast.api.router import Router
 from splitcast.api.tls import ServerContexts
 from splitcast.errors import InputError
+from splitcast.problems import Problem
 
 
 class ApiServer:
@@ -54,6 +57,10 @@ class ApiServer:
         """Read the certificate for new connections, on any thread, or raise InputError."""
         # The listen address changes only on restart, so HTTPS must stay on until then.
         self._tls_contexts = self._load_tls_contexts() or self._tls_contexts
+
+    def list_problems(self) -> list[Problem]:
+        contexts = self._tls_contexts
+        return list_expiry_problems(contexts.validity, time.time()) if contexts else []
 
     async def stop(self) -> None:
         if self._listener is not None:

@@ -4,6 +4,7 @@ import re
 import ssl
 from pathlib import Path
 
+from splitcast.api.certificate_expiry import read_validity
 from splitcast.transport.identity import PREFERS_X25519
 
 # The start of a P-384 or P-521 KeyShareEntry (RFC 8446, 4.2.8): group, length and point format.
@@ -19,6 +20,7 @@ class ServerContexts:
 
     def __init__(self, certificate_path: Path, key_path: Path) -> None:
         default = _create_context(certificate_path, key_path)
+        self.validity = read_validity(certificate_path)
         self._default = self._restricted_first = [default]
         if ssl.OPENSSL_VERSION_INFO[:2] < (3, 5):
             restricted = _create_context(certificate_path, key_path)

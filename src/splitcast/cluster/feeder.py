@@ -176,7 +176,7 @@ def _escape_error_codes(reading: Reading) -> Reading:
 
 
 def _fetch_latest_timestamp(site: ClusterSite) -> int | None:
-    request_json(site, "/readyz")  # a starting site may not have loaded its history yet
+    request_json(site, "/readyz?exclude=readings")  # a starting site may lack its history
     latest_timestamp: int | None = request_json(site, "/v1/status")["latest_reading"]
     return latest_timestamp
 

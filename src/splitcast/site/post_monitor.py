@@ -12,11 +12,13 @@ from msgspec.structs import replace
 
 from splitcast.api.responses import get_status_code
 from splitcast.engine.status import SiteStatus
+from splitcast.ingest.timestamps import format_timestamp
 from splitcast.problems import Problem
 from splitcast.storage.operations import OperationResult
 
 REPORT_DURATION_S = 900  # of a rejection, an overwrite or a failure
 MAX_LISTED_IDS = 5
+MIN_PLAUSIBLE_TIMESTAMP = 978_307_200  # 2001; a clock that was reset starts in 1970, 1980 or 2000
 
 logger = logging.getLogger(__name__)
 
@@ -27,6 +29,7 @@ class PostMonitor:
         self._rejection_counts: Counter[str] = Counter()
         self._last_rejection: tuple[float, Problem] | None = None  # with its monotonic time
         self._last_overwrite: tuple[float, Problem] | None = None
+        self._last_misdating: tuple[float, Problem] | None = None
         self._last_failure: tuple[float, Problem] | None = None  # until rows are stored again
         self._option_times: dict[str, float] = {}  # when a post last needed each
         self._unconverted_speed_time = self._last_acceptance_time = -float("inf")
@@ -53,6 +56,12 @@ class PostMonitor:
 
     def report_unconverted_speeds(self) -> None:
         self._unconverted_speed_time = time.monotonic()
+
+    def report_misdated_readings(self, timestamp: int) -> None:
+        message = f"a recent POST had readings dated {format_timestamp(timestamp)}"
+        remedy = "correct the sender's clock or its timestamps, and send those readings again"
+        problem = Problem("readings_misdated", "warning", message, remedy)
+        self._last_misdating = time.monotonic(), problem
 
     def count_overwrites(self, result: OperationResult) -> None:
         if result.overwritten:
@@ -83,7 +92,7 @@ class PostMonitor:
 
     def _list_post_problems(self) -> Iterator[Problem]:
         since = time.monotonic() - REPORT_DURATION_S
-        for report in (self._last_overwrite, self._last_failure):
+        for report in (self._last_overwrite, self._last_misdating, self._last_failure):
             if report and report[0] > since:
                 yield report[1]
         if options := [name for name, last in self._option_times.items() if last > since]:

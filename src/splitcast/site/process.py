@@ -74,6 +74,7 @@ async def _serve_site(
         site.channel.loop.add_signal_handler(signal_number, site.stop_requested.set)
     api = ApiServer(site)
     site.on_reconfigured = api.reload
+    site.list_api_problems = api.list_problems
     site.loader.load_certificate = api.load_certificate
     prioritize_serving_thread()
     supervisor.check_progress(site.channel)

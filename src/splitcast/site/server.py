@@ -64,6 +64,7 @@ class SiteServer(ServerInterface):
         self.worker_started = asyncio.Event()
         self.worker_error: SplitcastError | OSError | None = None  # that ended the last worker
         self.on_reconfigured: Callable[[], object] = lambda: None
+        self.list_api_problems: Callable[[], list[Problem]] = list
         self.stop_requested = asyncio.Event()
         self.thread_error: SplitcastError | None = None
         self.loader = ConfigurationLoader(configuration_version)
@@ -134,6 +135,7 @@ class SiteServer(ServerInterface):
                     neighbor.connection = "unreachable"
         self._posts.add_post_counters(status)
         status.add_problems([*self._failures.values(), *self._list_worker_problems()])
+        status.add_problems(self.list_api_problems())
         status.problem_details = self._clock.add_start_times(status.problem_details, status.origin)
         return status
 

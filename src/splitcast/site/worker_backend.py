@@ -23,7 +23,7 @@ from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.region.site_files import lock_site_files, transform_file
 from splitcast.site.channel import Channel
 from splitcast.site.period_guard import PeriodGuard
-from splitcast.site.post_monitor import PostMonitor
+from splitcast.site.post_monitor import MIN_PLAUSIBLE_TIMESTAMP, PostMonitor
 from splitcast.site.runtime import SiteRuntime
 from splitcast.site.screening_file import ScreeningFile
 from splitcast.site.screening_monitor import ScreeningMonitor
@@ -132,6 +132,9 @@ class WorkerBackend:
         result = self._post_writer.store_post(contents, request_id, arrival_time)
         if result.overwritten:
             self._channel.send_notification(PostMonitor.count_overwrites, result)
+        for item in contents:
+            if len(times := item.block.timestamps) and times[0] < MIN_PLAUSIBLE_TIMESTAMP:
+                self._channel.send_notification(PostMonitor.report_misdated_readings, int(times[0]))
         return result
 
     def apply_operation(self, operation: Operation) -> OperationResult:
