@@ -1,6 +1,6 @@
 # SK11: the feed clears the report of a lost history that was posted
 
-State: partly fixed
+State: fixed
 
 Found by the independent tester `store-review`, a model.
 
@@ -14,3 +14,5 @@ Found by the independent tester `store-review`, a model.
   marked, or the report would never end by itself for an ordinary feed.
 - **Tests:** `test_feed_ends_no_report_of_a_lost_post_of_old_readings` in tests/end_to_end/test_data_faults.py, which failed without the fix.
   `test_reported_period_includes_a_reading_that_was_slightly_late` in tests/cli/test_loss_reports.py is expected to fail.
+
+Since 0.7.0 only the operator ends a report, and its remedy names every post since the copy: [loss-reports.md](../loss-reports.md). The tests are `test_only_a_dismissal_ends_a_report` and `test_report_asks_for_a_lost_post_of_late_readings`.

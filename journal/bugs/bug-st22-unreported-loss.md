@@ -1,6 +1,6 @@
 # ST22: lost readings raise no `readings_lost`
 
-State: partly fixed
+State: fixed, within the limits in docs/operations.md
 
 Found by the independent tester `known`, a model.
 
@@ -12,3 +12,5 @@ Found by the independent tester `known`, a model.
   clock, and only the first has lost readings. A marker outside the site directory would help only if that directory alone is rolled back.
 - **Test:** `test_site_without_a_neighbor_reports_a_rollback_of_its_last_post` in tests/end_to_end/test_data_faults.py.
 - **Expected failure:** `test_site_without_a_neighbor_reports_a_rollback_of_its_directory`.
+
+Since 0.7.0 a copy of the marker in memory proves such a rollback, so that test passes. After a reboot the site reports the span as unverified: [loss-reports.md](../loss-reports.md).
