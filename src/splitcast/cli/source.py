@@ -1,7 +1,8 @@
 """The options that describe a source of readings, and `site source`, which saves them."""
 
+import re
 from collections.abc import Callable, Collection
-from functools import partial, reduce
+from functools import partial, reduce, wraps
 from pathlib import Path
 from typing import Any
 
@@ -10,6 +11,7 @@ import msgspec
 from msgspec import inspect
 
 from splitcast.cli.options import directory_argument
+from splitcast.errors import InputError
 from splitcast.ingest import source
 from splitcast.ingest.source import SourceDescription
 from splitcast.region.site_configuration import read_settings
@@ -48,7 +50,24 @@ def add_source_options(
         decorators.append(
             click.option(*names, default=None, help=description, hidden=hidden, **settings)
         )
+    decorators.append(partial(_rename_options_in_errors, taken_names))
     return lambda command: reduce(lambda result, add: add(result), reversed(decorators), command)
+
+
+def _rename_options_in_errors(taken_names: Collection[str], command: Command) -> Command:
+    """The parser's errors name --NAME, which has another meaning for each of `taken_names`."""
+
+    @wraps(command)
+    def run_command(**options: Any) -> None:
+        try:
+            command(**options)
+        except InputError as error:
+            for name in taken_names:
+                pattern = rf"--(?=[a-z-]+(?: \S+)? \(query parameter {name}\))"
+                error.args = (re.sub(pattern, "--source-", str(error)),)
+            raise
+
+    return run_command
 
 
 def pop_description(

@@ -5,13 +5,13 @@ what the table leaves unstated, and then refuses it (journal/notes-set-no-value.
 """
 
 import re
-from collections.abc import Iterable
-from itertools import compress
+from collections.abc import Callable
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from splitcast.ingest.cells import CellBatch, combine_columns, join_columns, tile_column
+from splitcast.ingest.cells import CellBatch, Column, combine_columns, join_columns, tile_column
 from splitcast.ingest.constant_columns import LETTER_PATTERN
 from splitcast.ingest.evidence import Evidence
 from splitcast.ingest.header_row import NUMBER_CELL_PATTERN
@@ -33,6 +33,13 @@ MIN_NOTE_LENGTH = 20  # charged for a shorter note, whose fixed cost dominates
 Mask = NDArray[np.bool_]
 
 
+class NoteRows(NamedTuple):
+    """The rows of a batch that are no readings."""
+
+    indexes: NDArray[np.intp]
+    describe_error: Callable[[int], str]  # of the row at an index of `indexes`
+
+
 class Notes:
     """Collects the notes and follows the constant columns during one pass over a table."""
 
@@ -50,29 +57,31 @@ class Notes:
         for text in layout.notes:
             self._add_note(text)
 
-    def find_rows_without_time(self, batch: CellBatch) -> dict[int, str]:
-        """Add the notes of `batch`. Return why each of their rows is no reading, by row index.
+    def find_note_rows(self, batch: CellBatch) -> NoteRows | None:
+        """Add the notes of `batch`, and return their rows.
 
         A row with a known detector and a number is a reading, whatever its time cells hold.
         """
         if not batch.get_rows:
-            return {}
+            return None
         if self._layout.time.stated_date:
             indexes = np.flatnonzero(~self._find_known_detectors(batch))
-            selected = batch.select_rows(indexes)
-            indexes = indexes[~self._find_numbers(selected)]
-            errors = dict.fromkeys(indexes.tolist(), "the row has no detector_id and no number")
+            indexes = indexes[~self._find_numbers(batch.select_rows(indexes))]
+            found: NoteRows | None = NoteRows(indexes, lambda _: "the row has no id and no number")
         else:
-            errors = self._find_time_errors(batch)
-        if errors:
-            selected = batch.select_rows(np.array(list(errors)))
-            rows = batch.get_rows(selected.rows.tolist())
-            for cells, has_number in zip(rows, self._find_numbers(selected), strict=True):
-                texts = [cell for cell in cells if cell.lower() not in MISSING_TEXTS]
-                # One label beside numbers is a total, or a reading with a corrupt time.
-                word_count = sum(bool(LETTER_PATTERN.search(text)) for text in texts)
-                self._add_note(", ".join(texts), has_number and word_count <= 1)
-        return errors
+            found = self._find_rows_without_time(batch)
+        if not found or not len(found.indexes):
+            return None
+        if len(self._hinted["unit"]) == len(self._hinted["zone"]) == MAX_QUOTED_NOTE_COUNT:
+            return found  # further notes change nothing
+        selected = batch.select_rows(found.indexes)
+        rows = batch.get_rows(selected.rows.tolist())
+        for cells, has_number in zip(rows, self._find_numbers(selected), strict=True):
+            texts = [cell for cell in cells if cell.lower() not in MISSING_TEXTS]
+            # One label beside numbers is a total, or a reading with a corrupt time.
+            label_count = sum(bool(LETTER_PATTERN.search(text)) for text in texts)
+            self._add_note(", ".join(texts), has_number and label_count <= 1)
+        return found
 
     def add_unreadable_rows(self, batch: CellBatch) -> None:
         """The rows under a header with other columns may end with a footer of the whole input."""
@@ -129,7 +138,7 @@ class Notes:
         needs_quantity = layout.facts.is_matrix and not (has_quantity or is_labeled)
         return options + ["quantity"] * needs_quantity
 
-    def _find_time_errors(self, batch: CellBatch) -> dict[int, str]:
+    def _find_rows_without_time(self, batch: CellBatch) -> NoteRows | None:
         time, column_times = self._layout.time, self._layout.column_times
         patterns = dict.fromkeys(time.times, CLOCK_PATTERN if time.dates else TIMESTAMP_PATTERN)
         is_plain = np.ones(len(batch.rows), np.bool_)
@@ -138,7 +147,7 @@ class Notes:
             if not all(matches := list(map(bool, map(pattern.fullmatch, column.texts)))):
                 is_plain &= np.array(matches)[column.codes]
         if is_plain.all():
-            return {}
+            return None
         selected = batch.select_rows(indexes := np.flatnonzero(~is_plain))
         if column_times:
             times = tile_column(column_times[:1], len(indexes))
@@ -151,14 +160,12 @@ class Notes:
             )
         is_invalid = self._time_parser.parse_texts(times.texts)[0] == INVALID_TIME
         if not is_invalid.any():
-            return {}
+            return None
         is_reading = self._find_known_detectors(selected) & self._find_numbers(selected)
         mask = is_invalid[times.codes] & ~is_reading
-        codes = times.codes[mask].tolist()
-        errors = {code: self._time_parser.describe_error(times.texts[code]) for code in set(codes)}
-        return dict(
-            zip(compress(indexes.tolist(), mask), map(errors.__getitem__, codes), strict=True)
-        )
+        invalid = Column(times.texts, times.codes[mask])
+        describe_error = self._time_parser.describe_error
+        return NoteRows(indexes[mask], lambda index: describe_error(invalid.get_text(index)))
 
     def _find_known_detectors(self, batch: CellBatch) -> Mask:
         layout = self._layout
@@ -170,12 +177,8 @@ class Notes:
     def _find_numbers(self, batch: CellBatch) -> Mask:
         """Return which rows have a number in a column of the target."""
         columns = (batch.columns[key] for key in self._layout.value_columns[self._layout.target])
-        return _combine_masks(column.map_texts(_is_number, np.bool_) for column in columns)
+        return np.asarray(np.any([item.map_texts(_is_number, np.bool_) for item in columns], 0))
 
 
 def _is_number(text: str) -> bool:
     return bool(NUMBER_CELL_PATTERN.fullmatch(text))
-
-
-def _combine_masks(masks: Iterable[Mask]) -> Mask:
-    return np.asarray(np.logical_or.reduce(list(masks)))

@@ -20,7 +20,7 @@ from splitcast.ingest.cells import (
 )
 from splitcast.ingest.evidence import Evidence
 from splitcast.ingest.layout import Layout
-from splitcast.ingest.notes import Notes
+from splitcast.ingest.notes import NoteRows, Notes
 from splitcast.ingest.numbers import NumberParser
 from splitcast.ingest.quality import Quality, QualityColumn, classify_quality
 from splitcast.ingest.sample_set import ReadContext, SampleSet
@@ -104,29 +104,28 @@ class _TableReader:
             self.notes.add_unreadable_rows(batch)
             self._reject_unread_rows(batch.rows, "malformed", batch.malformed_message)
             return
-        if errors := self.notes.find_rows_without_time(batch):
-            self._reject_notes(batch, errors)
-            batch = batch.select_rows(np.setdiff1d(np.arange(len(batch.rows)), list(errors)))
+        if note_rows := self.notes.find_note_rows(batch):
+            self._reject_notes(batch, note_rows)
+            batch = batch.select_rows(np.delete(np.arange(len(batch.rows)), note_rows.indexes))
         if len(batch.rows):
             self.notes.remove_varying_columns(batch)
             self._add_readings(batch)
 
-    def _reject_notes(self, batch: CellBatch, errors: dict[int, str]) -> None:
+    def _reject_notes(self, batch: CellBatch, note_rows: NoteRows) -> None:
         """Notes reach no parser of cells, to which they might prove a unit or a decimal mark."""
-        notes, messages = (
-            batch.select_rows(np.array(list(errors))),
-            np.array(list(errors.values()), object),
-        )
+        notes = batch.select_rows(note_rows.indexes)
         is_malformed = np.isin(notes.rows, batch.malformed_rows)
-        is_counted = np.full(len(errors), not self._layout.facts.is_matrix)
+        is_counted = np.full(len(notes.rows), not self._layout.facts.is_matrix)
         for index in self._layout.value_columns[self._layout.target]:
             is_counted |= notes.columns[index].map_texts(bool, np.bool_)
-        is_counted &= ~is_malformed
+        indexes = np.flatnonzero(is_counted & ~is_malformed)
         self._reject_unread_rows(notes.rows[is_malformed], "malformed", batch.malformed_message)
         self._reject_unread_rows(
-            notes.rows[is_counted], "invalid_timestamp", messages[is_counted].item
+            notes.rows[indexes],
+            "invalid_timestamp",
+            lambda index: note_rows.describe_error(indexes[index]),
         )
-        self.sample_set.sample_count += len(errors)
+        self.sample_set.sample_count += len(notes.rows)
 
     def _reject_unread_rows(self, rows: NDArray[np.int32], cause: str, message: Message) -> None:
         samples = create_samples(rows)
