@@ -225,6 +225,21 @@ def test_later_header_must_have_the_same_unit_row(unit, row_count):
     assert list(read_flows(text).values()) == [90] * row_count
 
 
+@pytest.mark.parametrize(
+    "text",
+    [
+        "id,time,flow / a,@ 09:00,360 / Exported,2024-06-16 10:00,UTC",
+        "date,time,a / @,09:00,360 / Exported,2024-06-16 10:00,UTC",
+        "time,a,, / ,,,veh/h / @ 09:00,360,,",
+        "flow,time,id / Flow in veh/h / 360,@ 09:00,a",
+    ],
+)
+def test_note_that_resembles_a_row_or_a_label_is_refused(text):
+    with pytest.raises(UnstatedDefaultsError):
+        read_flows(text)
+    assert read_flows(text, ignore_notes="true") == {(0, "a"): 360}
+
+
 def test_footer_after_a_table_with_other_columns_is_a_note():
     text = f"{LONG} / Date,Detector,Total volume / @,a,360 / All times in UTC"
     assert "--time-zone" in describe_refusal(text)

@@ -31,7 +31,9 @@ def add_source_options(
         help_text = (
             "Source description of --readings (TOML). The options of `site import` also apply."
         )
-    decorators = [click.option("--source", metavar="SOURCE", help=help_text)]
+    decorators: list[Callable[[Command], Command]] = [
+        click.option("--source", metavar="SOURCE", help=help_text)
+    ]
     struct = inspect.type_info(SourceDescription)
     assert isinstance(struct, inspect.StructType)
     for field in struct.fields:

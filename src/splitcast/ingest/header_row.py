@@ -28,7 +28,9 @@ TIME_ROLES = ("timestamp", "date", "end", "year")
 MAX_HEADER_SCORE = 4
 MAX_UNIT_WORD_COUNT = 4  # as in "vehicles per 15 min"
 # "UTC", "(Europe/Berlin)" or "yyyy-mm-dd hh:mm (UTC+1)", but no sentence
-ZONE_LABEL_PATTERN = re.compile(r"(?i)(?:[dhmsty\W]+ )?[(\[]?[^\s()]+(?: ?[-+][\d:]+)?[)\]]?")
+ZONE_LABEL_PATTERN = re.compile(
+    r"(?i)(?:[dhmsty\W]+ )?[(\[]?(?:[^\s()]+|(?:utc|gmt) ?[-+] ?[\d:]+)[)\]]?"
+)
 
 
 def find_header(head: str, context: ReadContext) -> Table:
@@ -135,6 +137,7 @@ def merge_label_row(header: Header) -> Header | None:
         _is_zone_label(cell)
         if index in times
         else index not in header.match_role("detector")
+        and bool(header.cells[index] or index in merged)
         and bool((is_wide and match_roles(cell) and not find_hints(cell)) or _is_unit_label(cell))
         for index, cell in enumerate(remarks)
     ]
@@ -181,4 +184,4 @@ def _is_unit_label(cell: str) -> bool:
         or any(role in (*QUANTITIES, "total") for role, _ in match_roles(cell))
     )
     has_unit = any(labels.is_unit(cell, item) for item in QUANTITIES)
-    return is_label and has_unit and not re.search("[=:;|]", cell)
+    return is_label and has_unit and not re.search(r"[=:;|]|\w in ", cell)

@@ -89,8 +89,9 @@ class Notes:
             if not any(map(TIME_CELL_PATTERN.match, cells)):
                 self._add_note(", ".join(filter(None, cells)), is_figure=True)
 
-    def remove_varying_columns(self, batch: CellBatch) -> None:
-        """`batch` has no notes."""
+    def add_readings(self, batch: CellBatch) -> None:
+        """Follow the rows that have a time."""
+        self._add_value_texts(batch)
         for index, column in list(self._constant_columns.items()):
             if not {column.value, ""}.issuperset(batch.columns[index].texts):
                 del self._constant_columns[index]
@@ -108,6 +109,24 @@ class Notes:
         values = {column.label: column.value for column in columns if column.hints & hints}
         facts.notes = list(self._quoted)
         facts.doubt = Doubt(options, list(notes), values) if notes or values else None
+
+    def _add_value_texts(self, batch: CellBatch) -> None:
+        """A footer such as "Exported,2024-03-14 10:00,UTC" may have a time in the time column."""
+        indexes = [index for item in self._layout.value_columns.values() for index in item]
+        texts = {
+            text
+            for column in map(batch.columns.__getitem__, indexes)
+            if LETTER_PATTERN.search("".join(column.texts))
+            for text in column.texts
+            if LETTER_PATTERN.match(text) and text.lower() not in MISSING_TEXTS
+        }
+        if not texts:
+            return
+        is_reading = self._find_known_detectors(batch) | self._find_numbers(batch)
+        selected = batch.select_rows(np.flatnonzero(~is_reading))
+        for index in indexes:
+            for text in filter(texts.__contains__, selected.columns[index].texts):
+                self._add_note(text, is_figure=True)
 
     def _add_note(self, text: str, is_figure: bool = False) -> None:
         """A figure refuses a wide or daily table only as it would a long one."""

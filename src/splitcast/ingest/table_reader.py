@@ -108,7 +108,7 @@ class _TableReader:
             self._reject_notes(batch, note_rows)
             batch = batch.select_rows(np.delete(np.arange(len(batch.rows)), note_rows.indexes))
         if len(batch.rows):
-            self.notes.remove_varying_columns(batch)
+            self.notes.add_readings(batch)
             self._add_readings(batch)
 
     def _reject_notes(self, batch: CellBatch, note_rows: NoteRows) -> None:
