@@ -55,7 +55,7 @@ def test_every_documented_response_occurs_and_matches_its_schema(api, document, 
     check_response(encode_post(query="?dry_run=true"))
     check_response(encode_post(b""))
     check_response(encode_post(b"", headers=["Content-Length: 99999999"]))
-    check_response(encode_post(headers=["Content-Encoding: gzip"]))
+    check_response(encode_post(headers=["Content-Encoding: br"]))
     api.backend.forecast, api.backend.storage_error = None, StorageError("disk full")
     for request in (encode_request(), encode_request("/readyz"), encode_post()):
         check_response(request)

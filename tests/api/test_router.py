@@ -1,3 +1,4 @@
+import gzip
 import json
 import re
 from urllib.parse import quote
@@ -9,6 +10,7 @@ from tests.support.api import (
     DETECTOR_IDS,
     OPERATOR_TOKEN,
     READ_TOKEN,
+    READINGS_CSV,
     WRITE_TOKEN,
     build_forecast,
     encode_post,
@@ -161,7 +163,7 @@ def test_unexpected_exception_is_not_disclosed(api):
         (encode_request("/v1/forecast?detectors=x"), 400, "unknown detector 'x'"),
         (encode_request("/healthz", body=b"x"), 400, "must not have a body"),
         (encode_post(b"{", content_type="application/json"), 400, "JSON"),
-        (encode_post(headers=["Content-Encoding: gzip"]), 415, "Content-Encoding"),
+        (encode_post(headers=["Content-Encoding: br"]), 415, "Content-Encoding"),
         (b"\x00\x01", 400, "malformed HTTP request"),
     ],
 )
@@ -225,3 +227,10 @@ def test_readiness_reveals_no_problem_without_a_token(api):
     response = api.send_request(encode_request("/readyz", token=None))
     assert (response.status, response.headers["Retry-After"]) == (503, "1")
     assert api.backend.status.problems[0] not in response.parse_json()["error"]
+
+
+def test_gzipped_post_is_stored(api):
+    expected = api.send_request(encode_post()).parse_json()
+    request = encode_post(gzip.compress(READINGS_CSV), headers=["Content-Encoding: gzip"])
+    assert api.send_request(request).parse_json() == expected
+    assert expected["accepted"] > 0

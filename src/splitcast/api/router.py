@@ -31,6 +31,7 @@ from splitcast.api.stall_detector import StallDetector
 from splitcast.api.static_files import build_not_found_error, read_static_response
 from splitcast.api.worker_endpoints import WORKER_ENDPOINTS
 
+ASSUMED_GZIP_RATIO = 20
 MAX_LIVE_BODY_BYTES = 1 << 20  # a larger body has its own queue, so that the live feed never waits
 BULK_TIMEOUT_FACTOR = 12
 MAX_CONCURRENT_POSTS = 8  # on a replicated site, each waits for a round trip
@@ -129,8 +130,11 @@ class Router:
         if self._find_endpoint(request).body is None:
             message = f"this {request.method.decode()} request must not have a body"
             raise HttpError(HTTPStatus.BAD_REQUEST, message)
-        if request.headers.get(b"content-encoding", b"identity").lower() != b"identity":
-            message = "Content-Encoding is not supported; send the body uncompressed"
+        if _is_compressed(request) and (
+            request.path != b"/v1/readings"
+            or request.headers[b"content-encoding"].lower() not in (b"gzip", b"x-gzip")
+        ):
+            message = "the only supported Content-Encoding is gzip, for POST /v1/readings"
             raise HttpError(HTTPStatus.UNSUPPORTED_MEDIA_TYPE, message)
 
     def _get_pending_hold(self) -> asyncio.Future[None] | None:
@@ -169,7 +173,8 @@ class Router:
         if endpoint.thread == "server":
             start_job = cast(StartJob, partial(endpoint.handler, ServerCall(request)))
         request.raw_bytes = b""
-        is_bulk = len(request.body or b"") > MAX_LIVE_BODY_BYTES
+        ratio = ASSUMED_GZIP_RATIO if _is_compressed(request) else 1  # only the worker decompresses
+        is_bulk = ratio * len(request.body or b"") > MAX_LIVE_BODY_BYTES
         is_export = request.path == b"/v1/archive" and b"format=csv" in request.query.split(b"&")
         queue = self._queues["export" if is_export else "bulk" if is_bulk else endpoint.thread]
         client = request.headers.get(b"authorization") if request.grant else None
@@ -201,6 +206,10 @@ def _build_access_error() -> HttpError:
         "use another replica, and run `splitcast site doctor` on this one's machine"
     )
     return HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
+
+
+def _is_compressed(request: Request) -> bool:
+    return request.headers.get(b"content-encoding", b"identity").lower() != b"identity"
 
 
 def _start_reading(
