@@ -9,6 +9,7 @@ The other has a row per direction under one station id; with one station, the se
 
 The parser removes a speed whose row has a flow of 0, and counts it in `ignored_values`. A store can still hold such a pair: it
 may be from 0.6.0, or the flow may have been corrected to 0, and a missing value never erases a stored one.
+The history ignores every speed at a flow of 0, so only the export needs a decision.
 
 | Option for those pairs | Result |
 |---|---|

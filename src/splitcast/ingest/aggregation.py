@@ -9,7 +9,6 @@ from numpy.typing import NDArray
 from splitcast.ingest.conflicts import build_conflict_error
 from splitcast.ingest.sample_set import SampleSet
 from splitcast.ingest.samples import QUANTITIES, Samples, get_keys
-from splitcast.region.manifest import Quantity
 from splitcast.region.readings import ReadingBlock
 
 MAX_BLOCK_CELL_COUNT = 1 << 18
@@ -20,7 +19,7 @@ Cells = tuple[NDArray[np.intp], NDArray[np.intp]]  # the row and the column of e
 class Duplicates:
     """Merges and counts the samples that repeat a detector and timestamp."""
 
-    def __init__(self, target: Quantity, detector_count: int) -> None:
+    def __init__(self) -> None:
         self.count, self._example_rows = 0, ""
 
     def merge_samples(self, samples: Samples) -> Samples:
@@ -46,7 +45,7 @@ class Duplicates:
             merged[quantity] = samples[quantity][last_positions]
         return merged
 
-    def check_conflicts(self, sample_set: SampleSet, sample_count: int) -> None:
+    def check_conflicts(self, sample_set: SampleSet) -> None:
         """Raise InputError if a column such as `lane` shows that even equal rows are distinct."""
         findings = sample_set.findings
         count = self.count + findings.rejection_counts["conflict"]

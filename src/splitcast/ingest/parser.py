@@ -106,8 +106,7 @@ class ReadingsParser:
         last_result = incomplete[-1][0]
         samples = np.concatenate([samples for _, samples in incomplete])
         samples["row"] = np.arange(len(samples))
-        detector_count = len(self._context.detectors.detector_ids)
-        merged = aggregation.Duplicates(last_result.target, detector_count).merge_samples(samples)
+        merged = aggregation.Duplicates().merge_samples(samples)
         # The inputs are stored in order, so a sum belongs to the input of its last part.
         owners = np.repeat(np.arange(len(incomplete)), [len(item) for _, item in incomplete])
         keys = encode_keys(merged["detector"], merged["timestamp"] // last_result.interval_s)
@@ -150,7 +149,7 @@ class ReadingsParser:
         result = ParsedReadings(
             context.source, target, interval_s, detectors.known_ids, facts, sample_set.findings
         )
-        duplicates, interval_count = aggregation.Duplicates(target, len(detectors.detector_ids)), 0
+        duplicates, interval_count = aggregation.Duplicates(), 0
         for samples in sample_set.iterate_windows():
             if contradictions:
                 samples = periods.reject_contradictions(samples, sample_set, contradictions)
@@ -175,7 +174,7 @@ class ReadingsParser:
                 )
             if len(samples):
                 self._add_blocks(result, duplicates.merge_samples(samples), bool(returns_parts))
-        duplicates.check_conflicts(sample_set, result.accepted_count)
+        duplicates.check_conflicts(sample_set)
         result.duplicate_count = duplicates.count
         result.has_unconverted_speeds = (
             context.stored_units.get("speed") == UNSPECIFIED_UNIT
