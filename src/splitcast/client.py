@@ -12,12 +12,15 @@ import random
 import secrets
 import ssl
 import string
+import threading
 import time
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass, field
 from functools import partial
+from hashlib import sha256
+from http import HTTPStatus
 from os import PathLike
 from typing import Any, Self
 from urllib.parse import quote, urlencode, urlsplit
@@ -29,7 +32,15 @@ from splitcast.api.forecast_schema import Forecast, Horizon, Inclusion
 from splitcast.api.readings_endpoint import IngestReply, Reading
 from splitcast.errors import InputError, SplitcastError
 
-__all__ = ["ApiError", "Client", "Forecast", "IngestReply", "Reading", "UnavailableError"]
+__all__ = [
+    "ApiError",
+    "Client",
+    "Forecast",
+    "IngestReply",
+    "Reading",
+    "SupersededError",
+    "UnavailableError",
+]
 
 MIN_HEDGE_DELAY_S = 0.25
 HEDGE_LATENCY_FACTOR = 3  # so that repeats add no load to a site that is merely slow
@@ -38,6 +49,7 @@ HEDGE_BYTES_PER_S = 1e6  # a large body takes longer, and should not be sent twi
 RETRY_DELAY_S = 0.1  # after every replica has been tried
 FAILURE_PENALTY_S = 1.0  # for which a replica that failed is tried last
 MAX_IDLE_S = 30.0  # a NAT or firewall may forget an idle connection without a reset
+MAX_FAILED_POST_COUNT = 4096  # whose keys are remembered
 # A replica that is cut off or catching up may not know a new token yet.
 AUTHORIZATION_STATUSES = (401, 403)
 
@@ -52,6 +64,42 @@ class ApiError(SplitcastError):
 
 class UnavailableError(SplitcastError):
     """No replica answered within the timeout. Posted readings may or may not be stored."""
+
+
+class SupersededError(SplitcastError):
+    """A failed call had stored the same post, and some of its readings were written since.
+
+    Those keep their later values. Another call with the same readings replaces them.
+    """
+
+    def __init__(self, reply: IngestReply) -> None:
+        super().__init__(
+            "an earlier call that failed has stored this post, and some of its readings were "
+            "written or undone since; they are unchanged, and posting again would replace them"
+        )
+        self.reply = reply
+
+
+class _FailedPosts:
+    """The keys of the posts whose last call failed, by the digest of their request."""
+
+    def __init__(self) -> None:
+        self._keys: dict[bytes, str] = {}
+        self._lock = threading.Lock()
+
+    def get_key(self, digest: bytes) -> str | None:
+        return self._keys.get(digest)
+
+    def add_key(self, digest: bytes, key: str) -> None:
+        with self._lock:
+            self._keys.setdefault(digest, key)
+            if len(self._keys) > MAX_FAILED_POST_COUNT:
+                del self._keys[next(iter(self._keys))]
+
+    def remove_key(self, digest: bytes, key: str) -> None:
+        with self._lock:
+            if self._keys.get(digest) == key:
+                del self._keys[digest]
 
 
 @dataclass
@@ -199,6 +247,7 @@ class Client:
         self._headers = {"Authorization": f"Bearer {token}"}
         self._timeout_s = timeout_s
         self._latencies = _Latencies()
+        self._failed_posts = _FailedPosts()
 
     def __enter__(self) -> Self:
         return self
@@ -242,15 +291,35 @@ class Client:
         """Store rows, or a file's content, once. Check the reply's `rejected_count`.
 
         All attempts have the same Idempotency-Key, so a late one cannot overwrite a correction.
-        Calls with the same `idempotency_key` and arguments are attempts of one post too.
+        A call with the arguments of one that failed reuses its key, and raises SupersededError if
+        that post was stored and its readings were written since. With your own `idempotency_key`,
+        the reply's `superseded` says that.
         """
         if not isinstance(readings, bytes):
             readings = msgspec.json.encode({"readings": list(readings)})
-        key = quote(idempotency_key or secrets.token_hex(16), safe=string.punctuation)
-        headers = {"Content-Type": content_type, "Idempotency-Key": key}
-        path = f"/v1/readings?{urlencode(query, doseq=True)}"
-        content = self._send_request(path, self._headers | headers, readings)
-        return msgspec.json.decode(content, type=IngestReply)
+        path = f"/v1/readings?{urlencode(sorted(query.items()), doseq=True)}"
+        if idempotency_key:
+            key = quote(idempotency_key, safe=string.punctuation)
+            return self._send_post(path, content_type, readings, key)
+        digest = sha256(f"{path} {content_type}\n".encode() + readings).digest()
+        failed_key = self._failed_posts.get_key(digest)
+        key = failed_key or secrets.token_hex(16)
+        try:
+            reply = self._send_post(path, content_type, readings, key)
+        except BaseException as error:  # even after a refusal, another attempt may be stored
+            if isinstance(error, ApiError) and error.status == HTTPStatus.CONFLICT:
+                self._failed_posts.remove_key(digest, key)
+            else:
+                self._failed_posts.add_key(digest, key)
+            raise
+        self._failed_posts.remove_key(digest, key)
+        if failed_key and reply.superseded:
+            raise SupersededError(reply)
+        return reply
+
+    def _send_post(self, path: str, content_type: str, body: bytes, key: str) -> IngestReply:
+        headers = self._headers | {"Content-Type": content_type, "Idempotency-Key": key}
+        return msgspec.json.decode(self._send_request(path, headers, body), type=IngestReply)
 
     def _send_request(self, path: str, headers: dict[str, str], body: bytes | None = None) -> bytes:
         request = _Request(path, headers, body, time.monotonic() + self._timeout_s)

@@ -1,6 +1,7 @@
 """The reply to POST /v1/readings agrees with what a real store then holds."""
 
 import json
+import random
 import time
 from contextlib import closing
 from io import BytesIO
@@ -12,6 +13,8 @@ import numpy as np
 import pytest
 
 from splitcast.api import readings_endpoint
+from splitcast.api.authentication import Grant
+from splitcast.api.responses import HttpError
 from splitcast.errors import ReplicaUnavailableError
 from splitcast.storage import posts
 from splitcast.storage.changes import ChangePlanner, run_operations
@@ -32,21 +35,24 @@ class Feed:
 
     def __init__(self, store):
         self.store, self.now = store, START + 3600
+        self.permissions = {"write", "operator"}
         self.backend = SimpleNamespace(
             observe_post=lambda _: None,
             post_configuration=create_configuration(create_parameters(interval_s=300)),
             store_post=PostWriter(store.apply_operation, 300).store_post,
+            preview_operation=store.preview_operation,
             count_posted_rows=lambda *_: None,
         )
 
     def post_rows(self, rows, key=None, arrival_time=None, **query):
         """Each row is (minutes after START, flow)."""
         body = "timestamp,detector_id,flow\n"
-        body += "".join(f"{START + 60 * minute},a,{flow}\n" for minute, flow in rows)
+        body += "".join(f"{int(START + 60 * minute)},a,{flow}\n" for minute, flow in rows)
         call = SimpleNamespace(
             backend=self.backend,
             request=SimpleNamespace(
                 headers={b"idempotency-key": key},
+                grant=Grant(self.permissions),
                 query=urlencode(query).encode(),
                 arrival_time=arrival_time or time.monotonic(),
             ),
@@ -67,18 +73,27 @@ def feed(tmp_path, monkeypatch):
         yield feed
 
 
-def test_repeated_request_stores_the_row_that_was_in_the_future(feed):
+def assert_conflict(feed, rows, key, **query):
+    expected = feed.read_flows()
+    with pytest.raises(HttpError, match="new key") as raised:
+        feed.post_rows(rows, key, **query)
+    assert (raised.value.status, feed.read_flows()) == (409, expected)
+
+
+def test_row_that_was_in_the_future_needs_a_new_key(feed):
     rows = [(55, 1), (65, 2)]
     assert feed.post_rows(rows, b"key")["rejected_by_cause"] == {"future": 1}
     feed.now += 600
-    assert feed.post_rows(rows, b"key")["accepted"] == 2
+    assert_conflict(feed, rows, b"key")
+    assert feed.post_rows(rows[1:], b"other")["accepted"] == 1
     assert feed.read_flows() == {55: 1, 65: 2}
 
 
 def test_repeated_request_does_not_overwrite_a_correction(feed):
     feed.post_rows([(0, 1)], b"first")
+    assert not feed.post_rows([(0, 1)], b"first")["superseded"]
     feed.post_rows([(0, 2)], b"second")
-    feed.post_rows([(0, 1)], b"first")
+    assert feed.post_rows([(0, 1)], b"first")["superseded"]
     assert feed.read_flows() == {0: 2}
 
 
@@ -91,8 +106,9 @@ def test_repeated_request_with_more_rows_keeps_later_changes(feed, monkeypatch, 
     deletion = ChangePlanner(feed.store, 1).plan_deletion(START + 3000, START + 3300, None)
     run_operations(feed.store.apply_operation, deletion)
     feed.now += 600
-    assert feed.post_rows(rows, b"key")["accepted"] == 4
-    assert feed.read_flows() == {45: 1, 55: 7, 65: 1}
+    assert_conflict(feed, rows, b"key")
+    assert feed.post_rows(rows[2::-1], b"key")["superseded"]
+    assert feed.read_flows() == {45: 1, 55: 7}
 
 
 def test_repeated_request_with_more_parts_keeps_corrected_parts_and_sums(feed):
@@ -101,14 +117,14 @@ def test_repeated_request_with_more_parts_keeps_corrected_parts_and_sums(feed):
     feed.post_rows([(60, 3)], source_interval="60")
     feed.post_rows([(50, 99)])
     feed.now += 600
-    assert feed.post_rows(rows, b"key", source_interval="60")["accepted"] == 20
-    assert feed.read_flows() == {50: 99, 55: 5, 60: 7, 65: 5}
+    assert_conflict(feed, rows, b"key", source_interval="60")
+    assert feed.read_flows()[50] == 99
 
 
-def test_key_that_is_used_for_another_body_loses_no_reading(feed):
-    for flow in (1, 2):
-        feed.post_rows([(0, flow)], b"key")
-    assert feed.read_flows() == {0: 2}
+def test_key_that_is_used_for_other_values_is_refused(feed):
+    feed.post_rows([(0, 1)], b"key")
+    for rows in ([(0, 2)], [(5, 1)], [(0, 1), (5, 1)]):
+        assert_conflict(feed, rows, b"key")
 
 
 def test_rejected_rows_are_never_summed_with_later_ones(feed):
@@ -123,20 +139,44 @@ def test_parts_with_a_stated_period_are_summed_across_requests(feed):
     assert feed.read_flows() == {10: 100}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="SV34: `overwritten` confirms a guess"
-)
-def test_reply_does_not_confirm_a_guess(feed):
-    feed.post_rows([(0, 17), (5, 23)])
-    right, wrong = (feed.post_rows([(minute, 17)]) for minute in (0, 5))
-    assert right["overwritten"] == wrong["overwritten"]
+@pytest.mark.parametrize("seed", range(20))
+def test_replies_to_a_write_token_do_not_depend_on_stored_values(tmp_path, monkeypatch, seed):
+    """Two stores get different values in the same cells, and then the same requests."""
+
+    def collect_replies(store, value_random):
+        feed, request_random, requests = Feed(store), random.Random(seed), []
+        for number in range(30):
+            is_secret, is_part = number < 10, request_random.random() < 0.6
+            minutes = [0, 2.5, 5, 7.5] if is_part else [0, 5]
+            minutes = request_random.sample(minutes, request_random.randint(1, len(minutes)))
+            rows = [
+                (x, (value_random if is_secret else request_random).randrange(3)) for x in minutes
+            ]
+            query = {"source_interval": "150" if is_part else "300"}
+            query |= {"dry_run": "true"} if request_random.random() < 0.2 else {}
+            feed.permissions = {"write"}
+            requests.append((rows, b"%d" % number, query))
+            for rows, key, query in (
+                requests[-1],
+                request_random.choice(requests[10:] or requests[-1:]),
+            ):
+                reply = feed.post_rows(rows, key, **query)
+                yield from [reply] * (not is_secret)
+
+    monkeypatch.setattr(readings_endpoint, "time", lambda: START + 3600)
+    results = []
+    for name in "ab":
+        with closing(ReadingStore(tmp_path / name, 300)) as store:
+            results.append(list(collect_replies(store, random.Random(f"{seed}{name}"))))
+    assert results[0] == results[1]
+    assert any(reply["overwritten"] for reply in results[0])
 
 
 def undo_change(store, change_id):
     planner = ChangePlanner(store, 1)
-    run_operations(
-        store.apply_operation, planner.plan_reversal(planner.find_change(change_id), True)
-    )
+    changes = [planner.find_change(change_id)]
+    run_operations(store.apply_operation, planner.plan_reversal(changes, True))
+    run_operations(store.apply_operation, planner.plan_repetition_reversal(changes))
 
 
 def test_repetition_that_is_split_differently_keeps_a_correction(feed, monkeypatch):
@@ -145,11 +185,11 @@ def test_repetition_that_is_split_differently_keeps_a_correction(feed, monkeypat
     assert feed.post_rows(rows, b"key")["accepted"] == 2
     feed.post_rows([(50, 7), (55, 7)])
     feed.now += 600
-    assert feed.post_rows(rows, b"key")["overwritten"] == 0
-    assert feed.read_flows() == {50: 7, 55: 7, 65: 1}
+    assert_conflict(feed, rows, b"key")
+    assert feed.read_flows() == {50: 7, 55: 7}
 
 
-def test_repetition_overwrites_an_older_value_with_a_row_that_was_rejected(feed):
+def test_request_without_an_accepted_row_leaves_its_key_unused(feed):
     feed.store.write_block(create_block([65], flow=10), imported=False)
     assert feed.post_rows([(65, 25)], b"key")["accepted"] == 0
     feed.now += 600
@@ -184,7 +224,7 @@ def test_posts_take_effect_in_the_order_of_their_arrival(feed, order):
 
 def test_wrong_post_that_is_repeated_without_a_key_can_be_undone(feed):
     feed.post_rows([(0, 1)])
-    (change_id,) = {feed.post_rows([(0, 99)])["change_id"] for _ in range(2)}
+    change_id, _ = (feed.post_rows([(0, 99)])["change_id"] for _ in range(2))
     undo_change(feed.store, change_id)
     assert feed.read_flows() == {0: 1}
 
@@ -197,15 +237,10 @@ def test_sparse_post_has_small_operations():
     assert sum(np.nansum(operation.block.values["flow"]) for operation in operations) == 1500
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="ST30: without a key, posts to two replicas have no order",
-)
-def test_delayed_post_without_a_key_keeps_a_correction_at_another_replica(feed):
+def test_correction_that_a_delayed_post_at_another_replica_replaced_can_be_brought_back(feed):
     feed.post_rows([(0, 2)], arrival_time=2)
     feed.backend.store_post = PostWriter(feed.store.apply_operation, 300).store_post
-    feed.post_rows([(0, 1)], arrival_time=1)
+    undo_change(feed.store, feed.post_rows([(0, 1)], arrival_time=1)["change_id"])
     assert feed.read_flows() == {0: 2}
 
 
@@ -240,7 +275,7 @@ def test_one_undo_corrects_a_growing_file_of_any_size(feed, monkeypatch, row_cou
         expected[minute] = 1
         change_ids.add(feed.post_rows((expected | {wrong_minute: 9}).items())["change_id"])
     (change,) = feed.store.list_changes()
-    assert change_ids == {change.change_id}
+    assert change_ids == {change.change_id, None}
     undo_change(feed.store, change.change_id)
     assert feed.read_flows() == expected
 

@@ -2,9 +2,11 @@ import json
 import os
 import pkgutil
 import pty
+import shlex
 import shutil
 import signal
 import subprocess
+import time
 from contextlib import closing
 
 import numpy as np
@@ -327,4 +329,68 @@ def test_printed_undo_includes_the_interrupted_run(site, tmp_path, monkeypatch, 
     undo = invoke_command(command, site, *arguments).split("`")[1].split()[2:]
     assert len(undo) == 4  # two changes, so that each can be undone alone
     invoke_command(*undo)
+    assert export_readings(site) == expected
+
+
+def post_flows(site, *flows, minute=5):
+    """Post each flow for detector "a" in turn. Return the change ids."""
+    with closing(ReadingStore(site / "state", 60)) as store:
+        operations = (plan_post(create_block([minute], flow=flow)) for flow in flows)
+        return [store.apply_operation(operation).change_id for operation in operations]
+
+
+def read_flow(site, minute=5):
+    with closing(ReadingStore(site / "state", 60)) as store:
+        return get_cells(*store.read_blocks())[minute, "a"]
+
+
+def test_undo_of_a_repeated_value_needs_a_decision_that_can_be_revised(site):
+    change_id, _ = post_flows(site, 77, 77)
+    assert "repeated 1 overwriting" in invoke_command("undo", site, change_id, "--dry-run")
+    with pytest.raises(InputError, match=r"nothing was changed.*--repeated undo.*--repeated keep"):
+        invoke_command("undo", site, change_id)
+    assert not any(change["is_undone"] for change in list_changes(site))
+    for arguments, expected in [
+        (["undo", "--repeated=keep"], 77),
+        (["undo", "--repeated=undo", "--dry-run"], 77),
+        (["undo", "--repeated=undo"], 5),
+        (["undo"], 5),
+        (["redo"], 77),
+        (["undo", "--repeated=undo"], 5),
+    ]:
+        invoke_command(arguments[0], site, change_id, *arguments[1:])
+        assert read_flow(site) == expected, arguments
+
+
+def test_undo_asks_about_a_repeated_value_on_a_terminal(site):
+    change_id, _ = post_flows(site, 77, 77)
+    primary, secondary = pty.openpty()
+    os.write(primary, b"undo\n")
+    command = [*COMMAND, "site", "undo", site, change_id]
+    subprocess.run(command, stdin=secondary, stdout=secondary, stderr=secondary, check=True)
+    assert b"have repeated 1 overwriting" in os.read(primary, 10_000)
+    os.close(primary), os.close(secondary)
+    assert read_flow(site) == 5
+
+
+def test_posts_are_listed_and_undone_by_the_time_of_their_arrival(site, monkeypatch):
+    start = int(time.time()) + 60
+    for minute in range(60):
+        monkeypatch.setattr(time, "time", lambda now=start + 60 * minute: now)
+        post_flows(site, 500, 500, minute=minute)
+    monkeypatch.undo()
+    listing = invoke_command("changes", site)
+    assert (listing.count("POST"), "history.csv" in listing, "--since" in listing) == (
+        50,
+        True,
+        True,
+    )
+    assert len(list_changes(site)) == 61
+    span = f"--since={format_timestamp(start + 600)}", f"--until={format_timestamp(start + 3000)}"
+    assert invoke_command("changes", site, *span).count("POST") == 40
+    expected = export_readings(site)
+    output = invoke_command("undo", site, *span, "--repeated=undo")
+    assert "Undid 40 posts: 40 readings overwritten" in output
+    assert [read_flow(site, minute) for minute in (9, 10, 49, 50)] == [500, 10, 49, 500]
+    invoke_command(*shlex.split(output.split("`")[1])[2:])
     assert export_readings(site) == expected

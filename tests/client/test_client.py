@@ -6,14 +6,16 @@ import socket
 import struct
 import threading
 import time
+import typing
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 
-from splitcast.client import ApiError, Client, UnavailableError
+from splitcast.client import ApiError, Client, IngestReply, SupersededError, UnavailableError
 from splitcast.cluster.api_client import send_request
 from splitcast.errors import InputError
 from tests.support.cluster import wait_until
@@ -130,7 +132,7 @@ def test_attempts_of_one_post_share_a_key_and_the_timeout_names_each_cause(start
     for call_count in (1, 2):
         started_at = time.monotonic()
         with pytest.raises(UnavailableError, match=r"HTTP 503.*closed connection.*timed out"):
-            client.post_readings([])
+            client.post_readings(b"%d" % call_count)
         assert time.monotonic() - started_at >= 1.0
         keys = {key for server in servers for _, key in server.requests}
         assert len(keys - {None}) == len(keys) == call_count
@@ -203,7 +205,37 @@ def test_calls_with_one_idempotency_key_are_attempts_of_one_post(monkeypatch, ke
     assert (first.args[0], first.args[1]["Idempotency-Key"]) == ("/v1/readings?", expected)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SY2: each call is a new post")
+def encode_reply(**fields):
+    required = (item for item in msgspec.structs.fields(IngestReply) if item.required)
+    empty = {
+        item.name: (typing.get_origin(item.type.__origin__) or int)()
+        for item in required
+        if item.name not in ("change_id", "dry_run")
+    }
+    return json.dumps(empty | {"change_id": None, "dry_run": False} | fields).encode()
+
+
+@pytest.mark.parametrize(
+    ("outcome", "error_type"),
+    [
+        (encode_reply(), None),
+        (encode_reply(superseded=True), SupersededError),
+        (ApiError(409, "other rows"), ApiError),
+    ],
+)
+def test_key_of_a_failed_call_is_reused_until_the_site_has_answered(
+    monkeypatch, outcome, error_type
+):
+    outcomes = [UnavailableError(), ApiError(401, ""), outcome, encode_reply(superseded=True)]
+    with Client("http://127.0.0.1", "token") as client:
+        monkeypatch.setattr(client, "_send_request", send := Mock(side_effect=outcomes))
+        for expected_type in (UnavailableError, ApiError, error_type, None):
+            with pytest.raises(expected_type) if expected_type else ExitStack():
+                client.post_readings(b"a")
+    keys = [call.args[1]["Idempotency-Key"] for call in send.call_args_list]
+    assert [keys.index(key) for key in keys] == [0, 0, 0, 3]
+
+
 def test_a_post_of_another_thread_does_not_discard_the_key_of_a_failed_one(monkeypatch):
     with Client("http://127.0.0.1", "token") as client, ExitStack() as stack:
         monkeypatch.setattr(client, "_send_request", send := Mock(side_effect=UnavailableError()))

@@ -19,6 +19,7 @@ from splitcast.region.site_configuration import get_api_url
 from splitcast.region.topology import build_manifest
 from splitcast.simulation.topology import generate_topology
 from splitcast.simulation.traffic import SiteTraffic
+from splitcast.storage.operations import OperationResult
 from tests.support.api import READ_TOKEN, WRITE_TOKEN, RunningApi, build_forecast
 from tests.support.cluster import wait_until
 from tests.support.readings import create_configuration, get_cells
@@ -119,25 +120,41 @@ def test_retry_is_a_repetition_although_more_readings_are_due(start_site, feeder
 
 
 def test_future_rows_are_sent_again_and_9999_is_no_error_code(start_site, feeder, monkeypatch):
-    site_times, flows = iter([END - 7200]), {}
-    keys = []
+    site_times, flows = iter([START + 600]), {}
+    posts = {}
     parameters = replace(feeder.parameters, interval_s=600)
 
     def request_json(site, path, body, **options):
         stream, now = io.BytesIO(json.dumps(body).encode()), next(site_times, END)
         parsed = parse_readings_request(stream, "", {}, create_configuration(parameters), now)
-        keys.append(options.get("idempotency_key"))
+        if options:
+            posts[options["idempotency_key"]] = len(body["readings"])
         flows.update(get_cells(parsed.merge_blocks()))
         return parsed.get_reply()
 
     monkeypatch.setattr("splitcast.cluster.feeder.request_json", request_json)
-    block = ReadingBlock(TIMESTAMPS[:20:10], ("a",), {"flow": np.float32([[5], [9999]])})
+    block = ReadingBlock(TIMESTAMPS[::80], ("a",), {"flow": np.float32([[5], [9999]])})
     feeder = Feeder(FeedClock(), parameters, feeder.stop_requested, END)
     wait_until_finished(
         feeder.start_site(start_site()[1], create_file_source(block, ("a",)), START)
     )
     assert list(flows.values()) == [5, 9999]
-    assert keys[0] and keys == keys[:1] * 2
+    assert list(posts.values()) == [2, 1]  # the accepted row could overwrite a correction
+
+
+def test_key_conflict_is_followed_by_a_new_key(start_site, feeder, monkeypatch):
+    (backend, site), keys = start_site(), []
+
+    def refuse_first_post(contents, key, arrival_time, store_post=backend.store_post):
+        keys.append(key)
+        if key == keys[0]:
+            return OperationResult(is_conflict=True)
+        return store_post(contents, key, arrival_time)
+
+    monkeypatch.setattr(backend, "store_post", refuse_first_post)
+    wait_until_finished(feeder.start_site(site, create_source(), START))
+    assert len({key.request_id for key in keys}) == len(keys)
+    assert list_stored_flows(backend) == list_acknowledged_flows(feeder) == list(range(100))
 
 
 def test_batch_with_more_rejections_than_a_reply_names_is_stored_once(start_site, feeder):

@@ -38,17 +38,10 @@ def store(tmp_path):
 def test_repetition_completes_an_interrupted_post_and_keeps_a_correction(store, monkeypatch):
     monkeypatch.setattr(posts, "MAX_OPERATION_ROW_COUNT", 1)
     contents = list(posts.split_contents([create_block([100, 101, 102], "b", flow=2)], 60))
-    run_operations(store.apply_operation, posts.plan_request(contents, "key"))
+    run_operations(
+        store.apply_operation, posts.plan_request(contents, posts.RequestKey("new", "key"))
+    )
     assert list(get_cells(*store.read_blocks(START + 60)).values()) == [2, 3, 2]
-
-
-def test_repetition_exempts_old_readings_from_retention(store, monkeypatch):
-    monkeypatch.setattr(posts, "MAX_OPERATION_ROW_COUNT", 1)
-    planner = ChangePlanner(store, 1)
-    contents = list(posts.split_contents([create_block([100], "b", flow=2)], 60))
-    run_operations(store.apply_operation, posts.plan_request(contents, "key"))
-    run_operations(store.apply_operation, planner.plan_retention(1 << 32, 1 << 32))
-    assert get_cells(*store.read_blocks()).get((100, "b")) == 2
 
 
 def test_undone_part_is_not_summed_again(store):
@@ -151,13 +144,14 @@ def test_corrected_part_of_the_backup_is_reported_for_an_older_store(site):
     assert restore_and_compare(site.with_name("2.zip"), site)[0] == (905, 11)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SE2: format 2 has no part's origin")
-def test_undo_of_parts_keeps_the_pending_part_of_a_later_post(site):
+@pytest.mark.parametrize(("states", "expected"), [([True], None), ([True, False], 12)])
+def test_pending_part_of_unknown_origin_is_undone_and_redone(site, states, expected):
     copy_stage(site, "5")
     with open_store(site) as store:
-        operations = ChangePlanner(store, 1).plan_reversal(store.list_changes()[0], True)
-        run_operations(store.apply_operation, operations)
-        assert post_second_part(store, "b") == 12
+        for is_undone in states:
+            operations = ChangePlanner(store, 1).plan_reversal(store.list_changes()[0], is_undone)
+            run_operations(store.apply_operation, operations)
+        assert post_second_part(store, "b") == expected
 
 
 def test_undo_keeps_the_pending_part_of_a_later_post(store):

@@ -1,6 +1,7 @@
 """Wrong, misdated and lost readings at a running site: what it reports, and how it recovers."""
 
 import os
+import re
 import shutil
 import signal
 import time
@@ -88,9 +89,11 @@ def test_running_site_follows_an_overwrite_an_undo_a_deletion_and_a_restore(
     run_command("site", "backup", site, tmp_path / "backup.zip")
     reply = post_flows(cluster, range(latest - 179 * 60, latest + 1, 60), 60)
     assert reply["overwritten"] == cluster.get_status("a")["overwritten_readings"] == 1080
-    assert reply["change_id"] in get_problem(cluster, "readings_overwritten")["message"]
+    assert reply["change_id"] is None  # a write token is not told whether a value differed
+    problem = get_problem(cluster, "readings_overwritten")
+    change_id = re.search(r"change (\w+)", problem["message"])[1]
     wait_until(lambda: get_mean_forecast(cluster) > 40)
-    run_command("site", "undo", site, reply["change_id"])
+    run_command("site", "undo", site, change_id)
     assert run_command("site", "export", site).stdout == expected
     wait_until(lambda: 17 < get_mean_forecast(cluster) < 23)
 

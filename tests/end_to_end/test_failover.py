@@ -12,9 +12,11 @@ import pytest
 from msgspec.structs import replace
 
 from splitcast.client import ApiError, Client, Reading
+from splitcast.ingest.timestamps import format_timestamp
 from tests.support.cluster import (
     create_two_site_region,
     run_cluster,
+    run_command,
     send_request,
     wait_until,
 )
@@ -98,8 +100,9 @@ def test_late_attempt_does_not_overwrite_a_correction_after_a_failover(cluster, 
     post_flow(trainer, 1, "first")
     assert post_flow(followers[0], 2, "correction").overwritten == 1
     with signal_trainer(cluster, signal.SIGSTOP):
-        post_flow(followers[1], 1, "first")
-        assert post_flow(followers[1], 2, "probe").overwritten == 0
+        assert post_flow(followers[1], 1, "first").superseded
+        exported = run_command("site", "export", followers[1].directory, "--detectors", "a2").stdout
+    assert f"{format_timestamp(timestamp)},a2,2" in exported
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])

@@ -86,7 +86,9 @@ def test_changes_that_a_crashed_trainer_never_committed_have_no_effect(site):
     trainer, followers = wait_for_roles(site.replicas)
     wait_until(lambda: post_reading(trainer, TIMESTAMP, 10).status == 200)
     token = run_command("site", "token", trainer.directory, "write").stdout
-    change_id = json.loads(post_reading(trainer, TIMESTAMP, 77).body)["change_id"]
+    assert post_reading(trainer, TIMESTAMP, 77).status == 200
+    listing = json.loads(run_command("site", "changes", trainer.directory, "--json").stdout)
+    change_id = listing["changes"][-1]["change_id"]
     for follower in followers:  # they renew the trainer's lease, and write nothing
         limits = 0, resource.RLIM_INFINITY
         psutil.Process(site.get_pid(follower)).rlimit(resource.RLIMIT_FSIZE, limits)

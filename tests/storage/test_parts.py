@@ -13,6 +13,7 @@ from splitcast.storage.chunks import EMPTY_BLOCK, TOMBSTONE, create_chunk
 from splitcast.storage.layers import BARRIERS, Layer, compute_readings
 from splitcast.storage.migration import LegacyParts, convert_chunk, convert_parts
 from splitcast.storage.operations import StoreReadings
+from splitcast.storage.posts import RequestKey, plan_request
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.stamps import set_stamp
 from tests.support.readings import START, create_block, create_flows, get_cells
@@ -101,13 +102,17 @@ def test_at_most_one_replaced_part_per_quantity_outlasts_the_undo_period(create_
 
 
 @pytest.mark.parametrize("flow", [2, 5])
-def test_retried_whole_value_keeps_a_sum_that_has_a_later_part(create_store, flow):
+def test_rest_of_a_split_post_keeps_a_sum_that_has_a_later_part(create_store, flow):
     def post_part(offset_s, flow):
         post_content(store, ReadingParts(30, create_flows({(START + offset_s, "a"): flow})))
 
     def post_rows(minutes):
         block = create_block(minutes, flow=9)
-        store.apply_operation(StoreReadings(time=START, block=block, request_id="key"))
+        store.apply_operation(
+            StoreReadings(
+                time=START, block=block, request_id="key", is_split=True, position=len(minutes) - 1
+            )
+        )
 
     store = create_store()
     post_part(0, 2), post_part(30, 2), post_rows([1]), post_part(0, flow), post_rows([0, 1])
@@ -129,14 +134,18 @@ def test_stored_barrier_of_the_flow_leaves_the_weights_of_the_speed():
     assert get_cells(compute_readings(layers, 60).get_block(), quantity="speed") == {(0, "a"): 40}
 
 
-def test_retry_revives_no_speed_that_a_later_import_has_invalidated(create_store):
+def test_rest_of_a_split_post_revives_no_speed_that_a_later_import_has_invalidated(create_store):
     def create_parts(*speeds):
         values = {"flow": np.float32([[2], [2]]), "speed": np.float32(speeds)[:, None]}
         return ReadingParts(30, ReadingBlock(START + np.array([0, 30]), ("a",), values))
 
     def post_rows(minutes):
         block = create_block(minutes, flow=4, speed=80)
-        store.apply_operation(StoreReadings(time=START, block=block, request_id="key"))
+        store.apply_operation(
+            StoreReadings(
+                time=START, block=block, request_id="key", is_split=True, position=len(minutes) - 1
+            )
+        )
 
     post_content(store := create_store(), create_parts(120, 120))
     post_rows([1])
@@ -159,31 +168,30 @@ def test_corrected_parts_of_an_older_format_2_copy_invalidate_no_later_ones():
     assert get_cells(compute_readings(layers, 60).get_block()) == {(0, "a"): 7}
 
 
-def post_flow(store, offset_s, flow, hour=0, minute=0, request_id=""):
+def post_flow(store, offset_s, flow, hour=0, minute=0):
     """The offset_s None selects a whole value."""
     block = create_flows({(START + 60 * minute + (offset_s or 0), "a"): flow})
     parts = () if offset_s is None else (ReadingParts(30, block),)
-    fields = {"time": START + 3600 * hour, "request_id": request_id, "parts": parts}
+    fields = {"time": START + 3600 * hour, "parts": parts}
     return store.apply_operation(StoreReadings(block=EMPTY_BLOCK if parts else block, **fields))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ST53: the replaced part is gone")
-def test_retried_whole_value_is_compared_with_the_parts_of_its_first_attempt(create_store):
+@pytest.mark.parametrize("minute", [0, 1])
+def test_key_stores_no_other_row_among_later_parts_or_deletions(create_store, minute):
+    def post_rows(minutes):
+        contents = [ReadingParts(0, create_block(minutes, flow=2))]
+        return store.apply_operation(*plan_request(contents, RequestKey("key")))
+
     store = create_store()
     for offset_s, flow in (0, 3), (30, 2), (None, 9), (0, 0):
         post_flow(store, offset_s, flow)
-    post_flow(store, None, 2, minute=1, request_id="key"), post_flow(store, 0, 4)
-    post_flow(store, None, 2, request_id="key")
-    assert read_values(store)[0][0, "a"] == 6
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SR2: that cell has no tombstone")
-def test_retry_adds_no_row_to_a_period_that_was_deleted_since(create_store):
-    store = create_store()
-    post_flow(store, None, 1, request_id="key")
-    run_operations(store.apply_operation, ChangePlanner(store, 1).plan_deletion(None, None, None))
-    post_flow(store, None, 2, minute=1, request_id="key")
-    assert read_values(store)[0] == {}
+    post_rows([2]), post_flow(store, 0, 4)
+    deletion = ChangePlanner(store, 1).plan_deletion(START + 60, None, None)
+    run_operations(store.apply_operation, deletion)
+    assert post_rows([minute, 2]).is_conflict
+    assert read_values(store)[0] == {(0, "a"): 9}
+    post_flow(store, 30, 2)
+    assert read_values(store)[0] == {(0, "a"): 6}
 
 
 def test_undo_removes_a_repeated_value_that_equals_the_sum_of_invalid_parts(create_store):
@@ -193,7 +201,7 @@ def test_undo_removes_a_repeated_value_that_equals_the_sum_of_invalid_parts(crea
     change_id = post_flow(store, None, 2, 5).change_id
     post_flow(store, None, 2, 6)
     planner = ChangePlanner(store, 1)
-    run_operations(
-        store.apply_operation, planner.plan_reversal(planner.find_change(change_id), True)
-    )
+    changes = [planner.find_change(change_id)]
+    run_operations(store.apply_operation, planner.plan_reversal(changes, True))
+    run_operations(store.apply_operation, planner.plan_repetition_reversal(changes))
     assert read_values(store)[0][0, "a"] == 0

@@ -27,7 +27,7 @@ def run_feed(directory, seed, monkeypatch):
             else:
                 for index in generator.sample(range(-5, 5), generator.choice([0, 1, 4])):
                     flows[START + 600 * index, "a"] = generator.randrange(3)
-                writer.store_post(list(posts.split_contents([create_flows(flows)], 60)), "", hour)
+                writer.store_post(list(posts.split_contents([create_flows(flows)], 60)), None, hour)
             states.append(get_cells(*store.read_blocks()))
     return states
 
@@ -46,7 +46,7 @@ def test_corrected_large_post_counts_each_pending_interval_once(tmp_path, monkey
         for flow in (1, 9, 2):
             flows = {(START + 30, "a"): 1, (START + 60, "a"): 1, (START + 90, "a"): flow}
             contents = posts.split_contents([ReadingParts(30, create_flows(flows))], 60)
-            assert writer.store_post(list(contents), "", 0).pending_intervals == 1
+            assert writer.store_post(list(contents), None, 0).pending_intervals == 1
 
 
 @pytest.mark.parametrize("position", [1, 2, 3])
@@ -61,7 +61,7 @@ def test_undo_keeps_a_corrected_post_that_was_disturbed(tmp_path, monkeypatch, p
             for flow in (9, 1)
         )
         writer, counter = PostWriter(store.apply_operation, 60), itertools.count(1)
-        writer.store_post(wrong, "", 0)
+        writer.store_post(wrong, None, 0)
         undo = ChangePlanner(store, 1).plan_reversal(store.list_changes()[0], True)
 
         def apply_and_disturb(operation):
@@ -73,20 +73,37 @@ def test_undo_keeps_a_corrected_post_that_was_disturbed(tmp_path, monkeypatch, p
             return result
 
         try:
-            PostWriter(apply_and_disturb, 60).store_post(right, "", 0)
+            PostWriter(apply_and_disturb, 60).store_post(right, None, 0)
         except KeyboardInterrupt:
-            writer.store_post(right, "", 0)
+            writer.store_post(right, None, 0)
         run_operations(store.apply_operation, undo)
         assert get_cells(*store.read_blocks()) == get_cells(create_block(range(3), flow=1))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SH2: it stays a later write")
-def test_undo_removes_a_value_that_an_interrupted_post_has_repeated(tmp_path, monkeypatch):
+def test_undo_finds_a_value_that_an_interrupted_post_has_repeated(tmp_path, monkeypatch):
     monkeypatch.setattr(posts, "MAX_OPERATION_ROW_COUNT", 1)
     with closing(ReadingStore(tmp_path, 60)) as store:
         for flow in (1, 9):
             store.write_block(block := create_block([0, 1], flow=flow), imported=False)
         store.apply_operation(posts.plan_request(list(posts.split_contents([block], 60)))[0])
-        undo = ChangePlanner(store, 1).plan_reversal(store.list_changes()[0], True)
-        run_operations(store.apply_operation, undo)
-        assert get_cells(*store.read_blocks())[0, "a"] == 1
+        planner, changes = ChangePlanner(store, 1), store.list_changes()
+        run_operations(store.apply_operation, planner.plan_reversal(changes, True))
+        result = run_operations(store.apply_operation, planner.plan_repetition_reversal(changes))
+        assert result.overwritten == 1
+        assert get_cells(*store.read_blocks()) == {(0, "a"): 1, (1, "a"): 1}
+
+
+@pytest.mark.parametrize("position", [1, 2])
+def test_repetition_completes_an_interrupted_post_and_keeps_corrections(
+    tmp_path, monkeypatch, position
+):
+    monkeypatch.setattr(posts, "MAX_OPERATION_ROW_COUNT", 1)
+    contents, key = (
+        list(posts.split_contents([create_block(range(4), flow=1)], 60)),
+        posts.RequestKey("k"),
+    )
+    with closing(ReadingStore(tmp_path, 60)) as store:
+        run_operations(store.apply_operation, posts.plan_request(contents, key)[:position])
+        store.write_block(create_block([0, 2], flow=7), imported=False)
+        assert PostWriter(store.apply_operation, 60).store_post(contents, key, 0).is_superseded
+        assert list(get_cells(*store.read_blocks()).values()) == [7, 1, 7, 1]

@@ -3,6 +3,7 @@ from contextlib import closing
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from splitcast.errors import InputError
 from splitcast.region.readings import ReadingBlock, ReadingParts
@@ -46,6 +47,17 @@ def revert_change(store, change_id, is_undone=True):
     return run_operations(store.apply_operation, operations)
 
 
+def undo_with_repetitions(store, *change_ids):
+    """Return the number of readings that later writes had repeated."""
+    planner = ChangePlanner(store, 1)
+    changes = list(map(planner.find_change, change_ids))
+    expected = run_operations(store.preview_operation, planner.plan_repetition_reversal(changes))
+    run_operations(store.apply_operation, planner.plan_reversal(changes, True))
+    result = run_operations(store.apply_operation, planner.plan_repetition_reversal(changes))
+    assert result.overwritten == expected.overwritten
+    return result.overwritten
+
+
 def read_cells(store):
     return get_cells(*store.read_blocks())
 
@@ -86,7 +98,8 @@ def test_store_equals_a_replay_without_the_undone_changes_on_every_replica(store
         kind = generator.choice(["post", "import", "delete", "revert", "revert"])
         if kind == "post":
             result = apply_operation(StoreReadings(time=START + len(log) / 2, block=block))
-            writes.append((result.change_id, get_cells(block)))
+            unchanged = dict(get_cells(block).items() & before.items())
+            writes += [(result.change_id, get_cells(block)), (None, unchanged)]
         elif kind == "import":
             result = run_operations(apply_operation, planner.plan_import([block], "f"))
             writes.append((result.change_id, get_cells(block)))
@@ -155,25 +168,81 @@ def test_interrupted_import_and_undo_are_completed_by_an_undo(store):
     assert read_cells(store) == expected and store.list_changes()[0].is_undone
 
 
-def test_feed_stamped_a_day_early_is_one_change_apart_from_a_correction(store):
+def test_posts_of_a_feed_stamped_a_day_early_are_undone_together(store):
     post_block(store, create_block(range(1440), "ab", flow=1))
     expected = read_cells(store) | {(1439, "a"): 3}
-    results = [
-        post_block(store, create_block([minute], "ab", flow=2), START + 60 * minute)
+    change_ids = [
+        post_block(store, create_block([minute], "ab", flow=2), START + 60 * minute).change_id
         for minute in range(57)
     ]
-    correction = post_block(store, create_block([1439], flow=3), START + 57 * 60)
-    assert set(results) == {OperationResult(overwritten=2, change_id=results[0].change_id)}
-    assert correction.change_id != results[0].change_id
-    assert revert_change(store, results[0].change_id).overwritten == 114
+    post_block(store, create_block([1439], flow=3), START + 57 * 60)
+    assert len(set(change_ids)) == 57
+    assert undo_with_repetitions(store, *change_ids) == 0
     assert read_cells(store) == expected
+
+
+def test_undo_of_a_post_keeps_the_next_correction(store):
+    post_block(store, create_block([0], "ab", flow=10))
+    wrong = post_block(store, create_block([0], "a", flow=77))
+    post_block(store, create_block([0], "b", flow=11))
+    revert_change(store, wrong.change_id)
+    assert read_cells(store) == {(0, "a"): 10, (0, "b"): 11}
+
+
+def test_each_replaced_value_returns_in_turn(store):
+    flows = [5, 111, 22, 111]
+    change_ids = [post_block(store, create_block([0], flow=flow)).change_id for flow in flows]
+    for index in (3, 2, 1):
+        revert_change(store, change_ids[index])
+        assert read_cells(store) == {(0, "a"): flows[index - 1]}
+
+
+def test_value_that_an_import_replaced_outlasts_repetitions(store):
+    post_block(store, create_block([0], flow=10))
+    change_id = import_block(store, create_block([0], flow=77)).change_id
+    for _ in range(3):
+        post_block(store, create_block([0], flow=77))
+    assert undo_with_repetitions(store, change_id) == 1
+    assert read_cells(store) == {(0, "a"): 10}
+
+
+def test_revising_feed_adds_no_layer_to_a_chunk_and_no_record_beyond_the_undo_period(store):
+    for flow in range(200):
+        post_block(store, create_block([0, 1], "ab", flow=[flow, 7]))
+    with store.open_records() as stored:
+        (index,) = stored.list_chunk_indexes()
+        assert len(stored.read_layers(index, stored.read_chunk(index))) == 2
+    assert len(store.list_changes()) == 199
+    now = START + (UNDO_PERIOD_DAYS + 1) * 86_400
+    run_operations(store.apply_operation, ChangePlanner(store, 1).plan_retention(0, now))
+    assert {key[:1] for key in read_records(store)} == {b"c", b"e", b"m", b"v"}
+    assert read_cells(store) == get_cells(create_block([0, 1], "ab", flow=[199, 7]))
+
+
+def test_undo_keeps_the_values_of_a_lost_revision(store):
+    post_block(store, create_block([0], "ab", flow=1))
+    first, second = (post_block(store, create_block([0], name, flow=2)).change_id for name in "ab")
+    with store.environment.begin_write() as transaction:
+        keys = [key for key, _ in transaction.cursor() if key[:1] == b"u"]
+        transaction.delete(next(key for key in keys if key.endswith(first.encode())))
+    revert_change(store, second)
+    assert read_cells(store) == {(0, "a"): 2, (0, "b"): 1}
+
+
+def test_undo_without_aliases_brings_back_no_former_id(store):
+    change_ids = [post_block(store, create_block([0], flow=flow)).change_id for flow in (1, 2, 3)]
+    post_block(store, create_block([1], ["north/a"], flow=4), aliases={"a": "north/a"})
+    revert_change(store, change_ids[2])
+    assert read_cells(store) == {(0, "north/a"): 2, (1, "north/a"): 4}
 
 
 def test_late_retry_does_not_overwrite_a_correction(store, monkeypatch):
     monkeypatch.setattr(records, "REQUEST_LIMIT", 3)
     first = post_block(store, create_block([0], flow=1), request_id="0")
     post_block(store, create_block([0], flow=2), request_id="1")
-    assert post_block(store, create_block([0], flow=1), request_id="0") == first
+    assert post_block(store, create_block([0], flow=1), request_id="0") == replace(
+        first, is_superseded=True
+    )
     assert read_cells(store) == {(0, "a"): 2}
     for number in range(2, 10):
         post_block(store, create_block([number], flow=1), request_id=str(number))
@@ -182,13 +251,15 @@ def test_late_retry_does_not_overwrite_a_correction(store, monkeypatch):
 
 def test_parts_are_summed_across_requests_restarts_and_corrections(store, tmp_path):
     assert (
-        post_part(store, 0, 20) == post_part(store, 0, 20) == OperationResult(pending_intervals=1)
+        post_part(store, 0, 20)
+        == post_part(store, 0, 20)
+        == OperationResult(pending_intervals=1, incomplete=1)
     )
     assert read_cells(store) == {}
     store.close()
     with closing(ReadingStore(tmp_path, 60)) as reopened:
         assert post_part(reopened, 30, 80) == OperationResult(added=1)
-        assert post_part(reopened, 30, 80) == OperationResult()
+        assert post_part(reopened, 30, 80) == OperationResult(existing=1)
         assert read_cells(reopened) == {(0, "a"): 100}
         assert post_part(reopened, 0, 25).overwritten == 1
         assert read_cells(reopened) == {(0, "a"): 105}
@@ -257,16 +328,19 @@ def test_parts_do_not_revert_a_correction_of_their_sum(store):
     assert read_cells(store) == {(0, "a"): 51}
 
 
-def test_post_joins_no_change_that_is_being_undone(store):
+def test_split_post_extends_no_change_that_is_being_undone(store):
+    def post_rows(position, minutes, flow):
+        block = create_block(minutes, flow=flow)
+        return post_block(store, block, request_id="k", is_split=True, position=position).change_id
+
     post_block(store, create_block(range(100), flow=1))
     planner = ChangePlanner(store, MANY_DETECTORS)
-    change = planner.find_change(post_block(store, create_block(range(60), flow=2)).change_id)
-    operations = planner.plan_reversal(change, True)
-    assert post_block(store, create_block(range(60, 100), flow=2)).change_id == change.change_id
+    operations = planner.plan_reversal(planner.find_change(post_rows(0, range(60), 2)), True)
+    post_rows(1, range(60, 99), 2)
     store.apply_operation(next(operations))
-    post_block(store, create_block([50], flow=3))
+    post_rows(2, [99], 3)
     run_operations(store.apply_operation, operations)
-    assert read_cells(store) == get_cells(create_block(range(100), flow=1)) | {(50, "a"): 3}
+    assert read_cells(store) == get_cells(create_block(range(99), flow=1)) | {(99, "a"): 3}
 
 
 def test_expiry_key_deletes_no_imported_reading(store):
@@ -277,14 +351,14 @@ def test_expiry_key_deletes_no_imported_reading(store):
     assert read_cells(store) == {(0, "a"): 1}
 
 
-def test_sliding_window_joins_a_change_only_while_it_repeats_an_overwrite(store):
+def test_sliding_window_is_a_change_only_when_it_overwrites(store):
     post_block(store, create_block([0], flow=1))
     ids = [
         post_block(store, create_block(range(max(end - 3, 0), end), flow=9)).change_id
         for end in range(1, 6)
     ]
-    assert ids == [ids[0]] * 3 + [None] * 2
-    revert_change(store, ids[0])
+    assert ids[1:] == [None] * 4
+    assert undo_with_repetitions(store, ids[0]) == 1
     assert read_cells(store) == {(0, "a"): 1} | get_cells(create_block(range(1, 5), flow=9))
 
 
@@ -308,31 +382,22 @@ def test_write_overwrites_the_value_of_a_former_id(store):
 
 def test_undo_keeps_the_added_row_of_a_change_that_a_growing_file_has_sent_again(store):
     post_block(store, create_block([0], flow=1))
-    for end in (2, 3):
-        change_id = post_block(store, create_block(range(end), flow=9)).change_id
-    revert_change(store, change_id)
+    results = [post_block(store, create_block(range(end), flow=9)) for end in (2, 3)]
+    assert undo_with_repetitions(store, results[0].change_id) == 1
     assert read_cells(store) == {(0, "a"): 1, (1, "a"): 9, (2, "a"): 9}
 
 
-def test_hourly_repetitions_stay_in_the_changes_whose_values_they_repeat(store):
+def test_undo_with_repetitions_keeps_those_of_another_change(store):
     posts = [([0, 1], 1), ([0], 9), ([1], 9), ([0, 1, 2], 9), ([0, 1, 2, 3], 9)]
     for hour, (minutes, flow) in enumerate(posts):
         block = create_block(minutes, flow=flow)
         store.apply_operation(StoreReadings(time=START + 3600 * hour, block=block))
     first, _ = store.list_changes()
-    revert_change(store, first.change_id)
+    assert undo_with_repetitions(store, first.change_id) == 1
     assert read_cells(store) == {(0, "a"): 1} | get_cells(create_block([1, 2, 3], flow=9))
 
 
-def test_undo_keeps_the_row_that_the_retry_of_a_repetition_has_added(store):
-    for minutes, flow, request_id in ([0], 1, ""), ([0], 9, ""), ([0], 9, "k"), ([0, 1], 9, "k"):
-        block = create_block(minutes, flow=flow)
-        store.apply_operation(StoreReadings(time=START, block=block, request_id=request_id))
-    revert_change(store, store.list_changes()[0].change_id)
-    assert read_cells(store) == {(0, "a"): 1, (1, "a"): 9}
-
-
-def test_retried_row_keeps_a_sum_that_was_completed_since(store):
+def test_rest_of_a_split_post_keeps_a_sum_that_was_completed_since(store):
     def post_part(offset_s):
         part = ReadingParts(30, create_flows({(START + offset_s, "a"): 2}))
         store.apply_operation(StoreReadings(time=START, block=create_block([]), parts=(part,)))
@@ -340,7 +405,11 @@ def test_retried_row_keeps_a_sum_that_was_completed_since(store):
     for offset_s, minutes in (0, [1]), (30, [0, 1]):
         post_part(offset_s)
         block = create_block(minutes, flow=9)
-        store.apply_operation(StoreReadings(time=START, block=block, request_id="k"))
+        store.apply_operation(
+            StoreReadings(
+                time=START, block=block, request_id="k", is_split=True, position=offset_s // 30
+            )
+        )
     assert read_cells(store) == {(0, "a"): 4, (1, "a"): 9}
 
 
@@ -369,12 +438,13 @@ def test_restored_screening_requests_a_reload_even_after_a_rewrite(store):
     assert store.get_rewrite_version() > version
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SF7: that post is a later write")
-def test_undo_removes_a_value_that_a_revising_post_has_repeated(store):
-    for hour, flows in enumerate([[[1], [1]], [[9], [1]], [[9], [2]]]):
-        block = create_block([0, 1], flow=flows)
-        store.apply_operation(StoreReadings(time=START + 3600 * hour, block=block))
-    revert_change(store, store.list_changes()[0].change_id)
+def test_value_that_a_revising_post_has_repeated_stays_until_it_is_undone_too(store):
+    for flows in [[[1], [1]], [[9], [1]], [[9], [2]]]:
+        post_block(store, create_block([0, 1], flow=flows))
+    change_id = store.list_changes()[0].change_id
+    revert_change(store, change_id)
+    assert read_cells(store) == {(0, "a"): 9, (1, "a"): 2}
+    assert undo_with_repetitions(store, change_id) == 1
     assert read_cells(store) == {(0, "a"): 1, (1, "a"): 2}
 
 
@@ -410,27 +480,32 @@ def test_undo_keeps_a_corrected_file_that_a_small_correction_has_overtaken(store
     assert read_cells(store) == {(0, "a"): 1, (1, "a"): 1}
 
 
-def test_deletion_covers_a_part_that_the_retry_of_an_earlier_post_adds(store):
-    def post_part(offset_s, request_id):
+def test_deletion_covers_a_part_that_the_rest_of_a_split_post_adds(store):
+    def post_part(offset_s, request_id, position=0):
         parts = (ReadingParts(30, create_flows({(START + offset_s, "a"): 2})),)
         store.apply_operation(
-            StoreReadings(time=START, block=create_block([]), parts=parts, request_id=request_id)
+            StoreReadings(
+                time=START,
+                block=create_block([]),
+                parts=parts,
+                request_id=request_id,
+                is_split=True,
+                position=position,
+            )
         )
 
     post_block(store, create_block([0], flow=1))
     post_part(6000, "k")
     deletion = ChangePlanner(store, 1).plan_deletion(START, START + 60, None)
     run_operations(store.apply_operation, deletion)
-    post_part(0, "k"), post_part(30, "")
+    post_part(0, "k", 1), post_part(30, "")
     assert read_cells(store) == {}
 
 
 def test_undo_keeps_what_later_posts_of_a_growing_file_have_added(store):
     post_block(store, create_block([0], flow=1))
-    (change_id,) = {
-        post_block(store, create_block(range(end), flow=9)).change_id for end in range(1, 50)
-    }
-    revert_change(store, change_id)
+    results = [post_block(store, create_block(range(end), flow=9)) for end in range(1, 50)]
+    assert undo_with_repetitions(store, results[0].change_id) == 1
     assert read_cells(store) == {(0, "a"): 1} | get_cells(create_block(range(1, 49), flow=9))
 
 

@@ -15,6 +15,7 @@ from splitcast.ingest.report import ParsedReadings
 from splitcast.region.readings import ReadingBlock, ReadingParts
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.storage.operations import Operation, OperationResult
+from splitcast.storage.posts import RequestKey
 
 
 class Tags(Struct, gc=False):
@@ -111,6 +112,6 @@ class SiteBackend(Protocol):
         """Add the rows of one request to the status and the metrics."""
 
     def store_post(
-        self, contents: list[ReadingParts], request_id: str, arrival_time: float
+        self, contents: list[ReadingParts], key: RequestKey | None, arrival_time: float
     ) -> OperationResult:
         """Block until a request's `split_contents` are durable, or raise StorageError."""

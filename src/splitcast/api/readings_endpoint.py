@@ -1,27 +1,22 @@
 """POST /v1/readings."""
 
 from functools import partial
+from http import HTTPStatus
 from time import time
 from typing import Annotated, Any
 
-import numpy as np
 import orjson
 import xxhash
 from msgspec import Struct
-from msgspec.structs import replace
 
 from splitcast.api.endpoint import Call, Endpoint, describe
-from splitcast.api.responses import encode_response
+from splitcast.api.responses import HttpError, encode_response
 from splitcast.errors import InputError
 from splitcast.ingest.report import ParsedReadings
 from splitcast.ingest.request import ReadingsQuery, parse_readings_request
 from splitcast.ingest.source import find_options
-from splitcast.region.readings import ReadingBlock, ReadingParts
 from splitcast.storage.changes import run_operations
-from splitcast.storage.operations import StoreReadings
-from splitcast.storage.posts import plan_request, split_contents
-
-IMPOSSIBLE_VALUE = np.float32(1e15)  # absorbs any reading that is added to it
+from splitcast.storage.posts import RequestKey, plan_request, split_contents
 
 
 class Reading(Struct):
@@ -54,35 +49,46 @@ class IngestReply(Struct):
     units: Annotated[dict[str, str], describe("The units that the body states or proves")]
     duplicates: Annotated[int, describe("Rows that repeat a detector and interval")]
     overwritten: Annotated[
-        int, describe("Stored readings that got another value; in a dry run, even the same one")
+        int, describe("Readings that existed; for an operator token, only those that changed")
     ]
-    change_id: Annotated[str | None, describe("For `splitcast site undo`, after an overwrite")]
+    change_id: Annotated[str | None, describe("For `site undo`; only an operator token gets it")]
     pending_intervals: Annotated[int, describe("Readings that still lack a part of their interval")]
     ignored_values: Annotated[dict[str, int], describe("Unusable values in accepted rows")]
     dry_run: Annotated[bool, describe("True if nothing was stored")]
+    superseded: Annotated[
+        bool, describe("This post was stored before, and some of its readings were written since")
+    ] = False
     coverage: Annotated[dict[str, Any] | None, describe("What the rows cover")] = None
 
 
 def post_readings(call: Call) -> bytes:
-    request_id = _compute_request_id(call)
+    key = _compute_request_key(call)
     readings = _parse_request(call)
     if readings.dry_run:
         readings.summed_parts.clear()  # their sums are counted
     contents = list(split_contents(readings.load_contents(), readings.interval_s))
     if readings.dry_run:
-        operations = map(_hide_values, plan_request(contents))
-        result = run_operations(call.backend.preview_operation, operations)
+        result = run_operations(call.backend.preview_operation, plan_request(contents))
     else:
         call.backend.observe_post(readings)
-        result = call.backend.store_post(contents, request_id, call.request.arrival_time)
+        result = call.backend.store_post(contents, key, call.request.arrival_time)
+        if result.is_conflict:
+            raise HttpError(
+                HTTPStatus.CONFLICT,
+                "nothing was stored, because other rows were accepted under this Idempotency-Key; "
+                "to store these, send them with a new key",
+            )
         call.backend.count_posted_rows(
             readings.accepted_count, readings.rejection_counts, readings.list_unknown_ids()
         )
+    # Any other token could find out a stored value by guessing it.
+    is_operator = call.request.grant is not None and "operator" in call.request.grant.permissions
     reply = {
         **readings.get_reply(),
-        "overwritten": result.overwritten,
-        "change_id": result.change_id,
-        "pending_intervals": result.pending_intervals,
+        "overwritten": result.overwritten if is_operator else result.existing,
+        "change_id": result.change_id if is_operator else None,
+        "pending_intervals": result.pending_intervals if is_operator else result.incomplete,
+        "superseded": result.is_superseded,
     }
     return encode_response(orjson.dumps(reply))
 
@@ -101,25 +107,14 @@ def _parse_request(call: Call) -> ParsedReadings:
         raise
 
 
-def _hide_values(operation: StoreReadings) -> StoreReadings:
-    """If a dry run compared values, a write token could find each stored reading by guessing."""
-
-    def hide_block(block: ReadingBlock) -> ReadingBlock:
-        values = {key: array + IMPOSSIBLE_VALUE for key, array in block.values.items()}
-        return ReadingBlock(block.timestamps, block.detector_ids, values)
-
-    parts = [ReadingParts(item.period_s, hide_block(item.block)) for item in operation.parts]
-    return replace(operation, block=hide_block(operation.block), parts=parts)
-
-
-def _compute_request_id(call: Call) -> str:
-    """The content is part of the id, so that a key which is used twice loses no readings."""
+def _compute_request_key(call: Call) -> RequestKey | None:
+    """Releases before 0.7.0 recorded a key together with the query and the body."""
     if not (key := call.request.headers.get(b"idempotency-key")):
-        return ""
+        return None
     digest = xxhash.xxh3_128(b"%b %b " % (key, call.request.query))
     for block in iter(partial(call.open_body().read, 1 << 16), b""):
         digest.update(block)
-    return digest.hexdigest()
+    return RequestKey(xxhash.xxh3_128_hexdigest(key), digest.hexdigest())
 
 
 ENDPOINTS = [
@@ -131,12 +126,13 @@ ENDPOINTS = [
         thread="ingest",
         summary="Store readings. The accepted ones are durable, unless dry_run is set",
         query=ReadingsQuery,
-        headers={"Idempotency-Key": "A repetition with the same key overwrites no later value"},
+        headers={"Idempotency-Key": "A random id of this post. A repetition stores nothing again"},
         body=Readings,
         other_body_types=("text/csv", "application/xml", "multipart/form-data"),
         response=IngestReply,
         other_statuses={
             400: "The query or body is invalid",
+            409: "Other rows were accepted under the same Idempotency-Key",
             413: "The body is too large",
             415: "The body is compressed",
             503: "The disk is stalled or the queue is full; repeat the request",

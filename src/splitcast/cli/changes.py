@@ -28,6 +28,10 @@ from splitcast.storage.readings import ReadingStore
 from splitcast.storage.writer_process import WriterProcess
 
 dry_run_option = click.option("--dry-run", is_flag=True, help="Print the counts; change nothing.")
+since_option = click.option("--since", metavar="TIME", help="Select changes made from this time.")
+until_option = click.option("--until", metavar="TIME", help="Select changes made before this time.")
+
+MAX_LISTED_POST_COUNT = 50  # without a time range
 
 
 class ReadingEditor:
@@ -95,10 +99,10 @@ class ReadingEditor:
             f"unfinished earlier run {', '.join(others)}."
         )
 
-    def describe_change(self, result: OperationResult, reverse_command: str = "undo") -> str:
+    def describe_change(self, result: OperationResult) -> str:
         if result.change_id is None:
             return f"{describe_counts(result)}."
-        command = shlex.join(["site", reverse_command, str(self._directory), result.change_id])
+        command = shlex.join(["site", "undo", str(self._directory), result.change_id])
         return f"{describe_counts(result)}. `splitcast {command}` reverses it."
 
 
@@ -147,24 +151,39 @@ def require_consent(action: str, option: str, is_given: bool) -> None:
 @click.command()
 @directory_argument
 @click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+@since_option
+@until_option
 @allow_outdated_option
-def list_changes(directory: Path, as_json: bool, allow_outdated: bool) -> None:
-    """List the imports, deletions and overwriting posts that can be undone."""
+def list_changes(
+    directory: Path, as_json: bool, since: str | None, until: str | None, allow_outdated: bool
+) -> None:
+    """List the imports, deletions and overwriting posts that can be undone.
+
+    Without --since, --until or --json, it lists only the newest 50 posts. TIME is ISO 8601, such as
+    2027-01-08T07:30. Without a UTC offset it is in the region's zone.
+    """
     if not allow_outdated:
         update_replica_stores(directory, is_read_only=True)
-    with open_editor(load_site_configuration(directory), is_read_only=True) as editor:
-        changes = editor.store.list_changes()
+    configuration = load_site_configuration(directory)
+    span = parse_time_range(since, until, configuration, ("--since", "--until"))
+    with open_editor(configuration, is_read_only=True) as editor:
+        if as_json or span != (None, None):
+            changes, omits_posts = editor.planner.list_changes(*span), False
+        else:
+            changes, omits_posts = editor.planner.list_recent_changes(MAX_LISTED_POST_COUNT)
         partial_ids = {x.change_id for x in changes if editor.planner.is_partly_reverted(x)}
     if as_json:
         entries = msgspec.to_builtins(changes)
         for entry in entries:
-            del entry["is_listed"], entry["is_complete"], entry["reversal_stamp"], entry["stamp"]
+            del entry["is_listed"], entry["reversal_stamp"], entry["stamp"]
             del entry["direction_count"], entry["selection_digest"], entry["latest_chunk_start"]
             entry["is_partly_undone"] = entry["change_id"] in partial_ids
             for name in ("created_at", "updated_at", "start", "end"):
                 entry[name] = format_timestamp(entry[name])
         click.echo(msgspec.json.encode({"changes": entries}))
         return
+    if omits_posts:
+        click.echo("Older posts are omitted; pass --since or --until to list them.")
     for change in changes:
         state = " (undone)" if change.is_undone else " (unfinished)" * change.is_unfinished
         if change.change_id in partial_ids:
@@ -181,23 +200,69 @@ def list_changes(directory: Path, as_json: bool, allow_outdated: bool) -> None:
 
 @click.command()
 @directory_argument
-@click.argument("change_ids", nargs=-1, required=True)
+@click.argument("change_ids", nargs=-1)
+@since_option
+@until_option
+@click.option(
+    "--repeated",
+    type=click.Choice(["keep", "undo"]),
+    help="What to do with the values that later writes have repeated.  [default: ask]",
+)
 @dry_run_option
-def undo_changes(directory: Path, change_ids: tuple[str, ...], dry_run: bool) -> None:
+def undo_changes(
+    directory: Path,
+    change_ids: tuple[str, ...],
+    since: str | None,
+    until: str | None,
+    repeated: str | None,
+    dry_run: bool,
+) -> None:
     """Undo changes that `site changes` lists, whether or not the site is running.
 
-    The readings become what they would be without the change. Later posts and imports stay.
+    The readings become what they would be without the changes. Later posts and imports stay.
+    --since and --until select every overwriting post that the site stored in that time.
     """
-    _revert_changes(directory, change_ids, dry_run, is_undone=True)
+    configuration = load_current_configuration(directory)
+    with open_editor(configuration) as editor:
+        planner = editor.planner
+        changes, name = _select_changes(planner, configuration, change_ids, since, until)
+        repeated_count = 0
+        if not repeated:
+            operations = planner.plan_repetition_reversal(changes)
+            repeated_count = editor.run_operations(operations, dry_run=True).overwritten
+        problem = f"later writes have repeated {repeated_count:,} overwriting values of {name}"
+        if repeated_count and not dry_run:
+            repeated = _ask_about_repetitions(problem)
+        result = editor.run_operations(planner.plan_reversal(changes, True), dry_run)
+        if repeated == "undo":
+            result += editor.run_operations(planner.plan_repetition_reversal(changes), dry_run)
+    _print_reversal("Undid", name, result, dry_run, _format_command("redo", directory))
+    if repeated_count and not repeated:
+        click.echo(f"In addition, {problem}; --repeated undo brings back what those replaced.")
 
 
 @click.command()
 @directory_argument
-@click.argument("change_ids", nargs=-1, required=True)
+@click.argument("change_ids", nargs=-1)
+@since_option
+@until_option
 @dry_run_option
-def redo_changes(directory: Path, change_ids: tuple[str, ...], dry_run: bool) -> None:
-    """Apply undone changes again."""
-    _revert_changes(directory, change_ids, dry_run, is_undone=False)
+def redo_changes(
+    directory: Path,
+    change_ids: tuple[str, ...],
+    since: str | None,
+    until: str | None,
+    dry_run: bool,
+) -> None:
+    """Apply undone changes again. They are selected as for `site undo`."""
+    configuration = load_current_configuration(directory)
+    with open_editor(configuration) as editor:
+        planner = editor.planner
+        changes, name = _select_changes(planner, configuration, change_ids, since, until)
+        result = editor.run_operations(planner.plan_reversal(changes, False), dry_run)
+        reversals = planner.list_repetition_reversals(changes)
+        result += editor.run_operations(planner.plan_reversal(reversals, True), dry_run)
+    _print_reversal("Redid", name, result, dry_run, _format_command("undo", directory))
 
 
 @click.command()
@@ -242,22 +307,53 @@ def delete_readings(
         click.echo(f"Done: {editor.describe_new_change(editor.run_operations(operations, False))}")
 
 
-def _revert_changes(
-    directory: Path, change_ids: tuple[str, ...], dry_run: bool, is_undone: bool
+def _select_changes(
+    planner: ChangePlanner,
+    configuration: SiteConfiguration,
+    change_ids: tuple[str, ...],
+    since: str | None,
+    until: str | None,
+) -> tuple[list[Change], str]:
+    """Return the changes, and a name for them in messages."""
+    if bool(change_ids) == (since is not None):
+        raise click.UsageError("select the changes either by their ids or with --since")
+    if change_ids:
+        if until is not None:
+            raise click.UsageError("--until needs --since")
+        return list(map(planner.find_change, dict.fromkeys(change_ids))), ", ".join(change_ids)
+    span = parse_time_range(since, until, configuration, ("--since", "--until"))
+    if not (posts := [item for item in planner.list_changes(*span) if item.kind == "post"]):
+        raise InputError(f"no post overwrote a reading from --since {since} to {until or 'now'}")
+    return posts, f"{len(posts):,} posts"
+
+
+def _ask_about_repetitions(problem: str) -> str:
+    if not (sys.stdin.isatty() and sys.stderr.isatty()):
+        raise InputError(
+            f"nothing was changed, because {problem}; pass --repeated undo to bring back what "
+            "those values replaced, or --repeated keep to leave them"
+        )
+    click.echo(f"{problem[0].upper()}{problem[1:]}.", err=True)
+    choices = click.Choice(["keep", "undo"])
+    return str(click.prompt("Keep those values, or undo them too?", type=choices, err=True))
+
+
+def _format_command(name: str, directory: Path) -> str:
+    """Return the command `name` with the selection of the running command."""
+    options = click.get_current_context().params
+    times = (f"--{key}={options[key]}" for key in ("since", "until") if options[key])
+    return shlex.join(["splitcast", "site", name, str(directory), *options["change_ids"], *times])
+
+
+def _print_reversal(
+    verb: str, name: str, result: OperationResult, dry_run: bool, reverse_command: str
 ) -> None:
-    with open_editor(load_current_configuration(directory)) as editor:
-        for change in list(map(editor.planner.find_change, change_ids)):
-            result = editor.run_operations(editor.planner.plan_reversal(change, is_undone), dry_run)
-            if dry_run:
-                click.echo(f"Dry run of {change.change_id}: {describe_counts(result)}.")
-            elif is_undone:
-                click.echo(f"Undid {change.change_id}: {editor.describe_change(result, 'redo')}")
-            else:
-                click.echo(f"Redid {change.change_id}: {editor.describe_change(result)}")
-            if not (result.added or result.overwritten or result.deleted):
-                click.echo(
-                    "It was in that state already, or other changes wrote the same readings."
-                )
+    if dry_run:
+        click.echo(f"Dry run of {name}: {describe_counts(result)}.")
+    else:
+        click.echo(f"{verb} {name}: {describe_counts(result)}. `{reverse_command}` reverses it.")
+    if not (result.added or result.overwritten or result.deleted):
+        click.echo("It was in that state already, or other changes wrote the same readings.")
 
 
 def parse_detectors(text: str | None, configuration: SiteConfiguration) -> tuple[str, ...] | None:
@@ -277,14 +373,17 @@ def parse_detectors(text: str | None, configuration: SiteConfiguration) -> tuple
 
 
 def parse_time_range(
-    start: str | None, end: str | None, configuration: SiteConfiguration
+    start: str | None,
+    end: str | None,
+    configuration: SiteConfiguration,
+    names: tuple[str, str] = ("--start", "--end"),
 ) -> tuple[int | None, int | None]:
-    """Return --start and --end in Unix seconds."""
+    """Return the values of the options `names` in Unix seconds."""
     time_zone = configuration.manifest.parameters.time_zone
     first, last = (
         None if text is None else int(parse_local_time(name, text, time_zone).timestamp())
-        for name, text in (("--start", start), ("--end", end))
+        for name, text in zip(names, (start, end), strict=True)
     )
     if first is not None and last is not None and first >= last:
-        raise InputError(f"--start {start} is not before --end {end}")
+        raise InputError(f"{names[0]} {start} is not before {names[1]} {end}")
     return first, last

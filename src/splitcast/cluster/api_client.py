@@ -22,10 +22,15 @@ class TokenRefusedError(RequestRefusedError):
     """A repetition needs another token."""
 
 
+class KeyConflictError(RequestRefusedError):
+    """The site has stored other rows under the same Idempotency-Key."""
+
+
 ERROR_TYPES = {
     400: RequestRefusedError,
     401: TokenRefusedError,
     403: TokenRefusedError,
+    409: KeyConflictError,
     413: RequestRefusedError,
 }
 

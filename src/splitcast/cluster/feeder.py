@@ -6,13 +6,20 @@ import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from itertools import count
 from typing import IO, Any
 
 import numpy as np
 import orjson
+import xxhash
 from numpy.typing import NDArray
 
-from splitcast.cluster.api_client import RequestRefusedError, TokenRefusedError, request_json
+from splitcast.cluster.api_client import (
+    KeyConflictError,
+    RequestRefusedError,
+    TokenRefusedError,
+    request_json,
+)
 from splitcast.cluster.inventory import ClusterSite, InventoryCache
 from splitcast.ingest.samples import LITERAL_TEXTS
 from splitcast.region.manifest import UNSPECIFIED_UNIT, RegionParameters
@@ -140,34 +147,54 @@ class Feeder:
         path = f"/v1/readings?source_interval={self.interval_s}"
         unit = self.parameters.unit if self.parameters.target == "occupancy" else "fraction"
         path += "" if unit == UNSPECIFIED_UNIT else f"&occupancy_unit={unit}"
-        delay_s = RETRY_DELAY_S
-        stored_count = None
+        reply = self._store_readings(site, path, readings)
+        stored_count = reply and reply["accepted"]
         # A reply names only some rejected rows, so dry runs follow until all of them are known.
         while readings:
-            body = {"readings": list(map(_escape_error_codes, readings))}
-            # A site knows a repetition by its key and body, and lets it replace no correction.
-            reply = request_json(site, path, body, idempotency_key=self.run_id)
-            if "future" in reply["rejected_by_cause"]:
-                if delay_s == RETRY_DELAY_S:
-                    logger.warning("site %s: its clock is behind; retrying", site.site_id)
-                if not self.stop_requested.wait(min(delay_s, self.interval_s)):
-                    delay_s += RETRY_DELAY_S
-                    continue
+            reply = reply or request_json(site, f"{path}&dry_run=true", _build_body(readings))
             rejections = {rejection["row"]: rejection["message"] for rejection in reply["rejected"]}
             readings = [reading for row, reading in enumerate(readings) if row not in rejections]
             if rejections:
                 cause = rejections[min(rejections)]
                 logger.warning("site %s rejected %d rows: %s", site.site_id, len(rejections), cause)
-            if stored_count is None:
-                stored_count, path = reply["accepted"], f"{path}&dry_run=true"
+            stored_count = reply["accepted"] if stored_count is None else stored_count
             if not stored_count or reply["accepted"] != stored_count:
                 return
             if len(rejections) == reply["rejected_count"]:
                 break
+            reply = None
         if readings and self.acknowledgment_log:
             record = {"site_id": site.site_id, "acknowledged_at": time.time(), "readings": readings}
             self.acknowledgment_log.write(orjson.dumps(record) + b"\n")
             self.acknowledgment_log.flush()
+
+    def _store_readings(self, site: ClusterSite, path: str, readings: list[Reading]) -> Any:
+        """Post `readings`, and again those that are in the site's future.
+
+        Return the reply, or None if that took several posts.
+        """
+        remaining, delay_s, has_waited = readings, RETRY_DELAY_S, False
+        for number in count():
+            body = _build_body(remaining)
+            # After a failure, this method is called again and derives the same keys.
+            key = f"{self.run_id}-{xxhash.xxh3_64_hexdigest(orjson.dumps(body))}-{number}"
+            try:
+                reply = request_json(site, path, body, idempotency_key=key)
+            except KeyConflictError:  # the site now accepts rows that it had rejected
+                continue
+            if "future" not in reply["rejected_by_cause"]:
+                break
+            if not has_waited:
+                logger.warning("site %s: its clock is behind; retrying", site.site_id)
+            if self.stop_requested.wait(min(delay_s, self.interval_s)):
+                break
+            remaining = remaining[-reply["rejected_count"] :]  # they are in time order
+            delay_s, has_waited = delay_s + RETRY_DELAY_S, True
+        return None if has_waited else reply
+
+
+def _build_body(readings: list[Reading]) -> dict[str, list[Reading]]:
+    return {"readings": list(map(_escape_error_codes, readings))}
 
 
 def _escape_error_codes(reading: Reading) -> Reading:

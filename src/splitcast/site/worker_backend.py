@@ -32,6 +32,7 @@ from splitcast.site.tuning import SwitchInterval
 from splitcast.storage.commit_marker import open_version_marker
 from splitcast.storage.operations import Operation, OperationResult, StoreReadings
 from splitcast.storage.post_writer import PostWriter
+from splitcast.storage.posts import RequestKey
 from splitcast.storage.readings import ReadingStore
 
 if TYPE_CHECKING:
@@ -127,9 +128,9 @@ class WorkerBackend:
         self._channel.attach_notification(ServerInterface.report_latest_reading, latest_reading)
 
     def store_post(
-        self, contents: list[ReadingParts], request_id: str, arrival_time: float
+        self, contents: list[ReadingParts], key: RequestKey | None, arrival_time: float
     ) -> OperationResult:
-        result = self._post_writer.store_post(contents, request_id, arrival_time)
+        result = self._post_writer.store_post(contents, key, arrival_time)
         if result.overwritten:
             self._channel.send_notification(PostMonitor.count_overwrites, result)
         for item in contents:

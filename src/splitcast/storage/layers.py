@@ -1,7 +1,9 @@
 """The layers of a chunk hold what was written to it. Its readings are a function of them.
 
-So an undo gives what the store would hold had the change never been made, whatever came after it,
-and the union of two stores' layers has the writes of both. See journal/write-stamps.md.
+So an undo gives what the store would hold had the change never been made, whatever came after it.
+A post that overwrites keeps its layers in a record of its own, a revision. The chunk has only the
+merge of all revisions, so that a write costs the same however many there are.
+See journal/write-stamps.md and journal/undo-by-request.md.
 """
 
 from collections import defaultdict
@@ -13,8 +15,13 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from splitcast.region.readings import ReadingBlock
-from splitcast.storage.chunks import Chunk, are_consecutive, find_readings
-from splitcast.storage.parts import find_corrections, select_replaced_parts, sum_valid_parts
+from splitcast.storage.chunks import Chunk, are_consecutive, find_readings, merge_blocks
+from splitcast.storage.parts import (
+    find_corrections,
+    mark_intervals,
+    select_replaced_parts,
+    sum_valid_parts,
+)
 from splitcast.storage.stamps import (
     NO_STAMP,
     POST_BIT,
@@ -31,6 +38,8 @@ from splitcast.storage.stamps import (
 WHOLE_INTERVALS = 0
 BARRIERS = -1  # each cell invalidates the older parts of its interval
 EXEMPTIONS = -2  # the whole value with the stamp of such a cell invalidates no part
+
+REVISIONS_ID = "*"  # the change_id of the merged layers of all revisions
 
 
 class Layer(Struct, frozen=True, array_like=True):
@@ -142,7 +151,7 @@ def _compute_barriers(
 def exempt_later_sums(
     layers: Sequence[Layer], previous: Chunk | None, stamp: int, interval_s: int
 ) -> list[Layer]:
-    """Keep a retry with `stamp`, which is in `layers`, from replacing a later sum in `previous`."""
+    """Keep a delayed write with `stamp`, which is in `layers`, from replacing a later sum."""
     if not (previous and _list_periods(layers) and find_newest_stamp(previous) > stamp):
         return []
     wholes = merge_contents(layers, WHOLE_INTERVALS)
@@ -173,6 +182,11 @@ def align_parts(layer: Layer, block: ReadingBlock, interval_s: int) -> Iterator[
     content = decode_chunk(layer.content)
     for offset_s in range(0, interval_s, layer.period_s if layer.period_s > 0 else interval_s):
         yield content.align_cells(ReadingBlock(block.timestamps + offset_s, block.detector_ids, {}))
+
+
+def mark_layers(layers: Iterable[Layer], interval_s: int) -> ReadingBlock:
+    """Return the union of `mark_intervals`, whose axes cover all cells of `layers`."""
+    return merge_blocks([mark_intervals(item.content.get_block(), interval_s) for item in layers])
 
 
 def has_imported_content(layers: Iterable[Layer]) -> bool:

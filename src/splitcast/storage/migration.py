@@ -1,7 +1,7 @@
 """Reads the chunks of the formats 1 and 2, which have no stamps. The next write converts each.
 
 A stamp is derived from the chunk's version and the layer's position. It is below every stamp of
-format 3, and orders a store against its own backups.
+the later formats. Format 4 reads the records of format 3 unchanged.
 """
 
 from collections.abc import Callable, Iterable, Iterator
@@ -15,7 +15,6 @@ from splitcast.storage.layers import BARRIERS, Layer, compute_sums
 from splitcast.storage.operations import Change
 from splitcast.storage.stamps import (
     POST_BIT,
-    RUN,
     STAMP_STEP,
     decode_chunk,
     encode_chunk,
@@ -26,7 +25,6 @@ from splitcast.storage.stamps import (
 
 # Under these descriptions, a restore and a replica's merge stored acknowledged posts as an import.
 RECOVERY_DESCRIPTIONS = ("readings of the replaced store", "readings that a rollback had removed")
-MAX_LEGACY_STAMP = 1 << 56
 
 
 class LegacyParts(Struct, array_like=True):
@@ -47,7 +45,7 @@ def convert_change(change: Change, legacy_version: int) -> Change:
 def convert_layers(
     layers: Iterable[Layer], version: int, read_change: Callable[[str], Change | None]
 ) -> list[Layer]:
-    """Values of unknown origin count as posted, so that no restore replaces them."""
+    """Values of unknown origin count as posted."""
     converted = []
     for position, layer in enumerate(layers):
         change = read_change(layer.change_id) if layer.change_id else None
@@ -104,12 +102,6 @@ def _may_have_parts(layer: Layer, parts: Layer, layers: list[Layer], interval_s:
     return bool((find_readings(sums) & find_readings(block)).any()) or any(
         item.is_undone or has_tombstones(item.content) for item in layers
     )
-
-
-def find_legacy_stamp(layers: Iterable[Layer]) -> int:
-    """Return the newest stamp from format 2. It orders two stores' parts, which all have 0."""
-    runs = np.frombuffer(b"".join(data for layer in layers for data in layer.content.stamps), RUN)
-    return int(runs["stamp"].max(initial=0, where=runs["stamp"] < MAX_LEGACY_STAMP))
 
 
 def _compute_stamp(version: int, position: int, is_post: bool) -> int:

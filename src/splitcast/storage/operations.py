@@ -5,12 +5,11 @@ sequence have the same content. `changes.py` splits long imports, deletions and 
 operations of bounded size. Time spans are half-open, in Unix seconds.
 """
 
-import math
-from typing import Any, Literal, NamedTuple
+from typing import Any, Literal
 
 import numpy as np
 from msgspec import Struct, msgpack
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from splitcast.region.readings import ReadingBlock, ReadingParts
 
@@ -31,17 +30,12 @@ class Change(Struct, kw_only=True):
     deleted: int = 0
     is_undone: bool = False
     is_listed: bool = True  # false for a post of several operations, until one of them overwrites
-    is_complete: bool = False  # that post has ended without overwriting, so it stays unlisted
     reversal_stamp: int = 0  # of its last undo or redo
     stamp: int = 0  # of this record
     direction_count: int = 0  # of switches between undo and redo; odd after an undo's operation
     is_unfinished: bool = False  # an import or deletion that lacks its last operation
-    selection_digest: str = ""  # of a deletion's span and detectors, to recognize its repetition
+    selection_digest: str = ""  # of a deletion's span and detectors, or of an undo's change ids
     latest_chunk_start: int = 0  # in the store at its last write, whose clock may have been behind
-
-    def mark_updated(self, now: float) -> None:
-        """A restore compares updated_at, so it increases whatever the clock does."""
-        self.updated_at = max(now, math.nextafter(self.updated_at, math.inf))
 
     def is_past_undo_period(self, now: float, wall_time: float) -> bool:
         """A chunk after `wall_time` is misdated, or the clock is as far behind as at the change."""
@@ -57,20 +51,6 @@ class FinalChange(Struct, frozen=True, array_like=True):
     is_undone: bool
 
 
-class Session(NamedTuple):
-    """The first write after a store was opened. Only there can a copy diverge from its original."""
-
-    stamp: int
-    time: float
-
-
-class LegacyFork(NamedTuple):
-    """Evidence that a store went on in format 2 without the writes of a backup."""
-
-    stamp: int  # from which on its chunks were certainly written since
-    final_before: float  # the backup may have no trace of what it replaced before this time
-
-
 class OperationResult(Struct, frozen=True, omit_defaults=True):
     """Counts of readings, each of one detector and interval."""
 
@@ -81,7 +61,11 @@ class OperationResult(Struct, frozen=True, omit_defaults=True):
     change_id: str | None = None
     kept: int = 0  # have another value, which the operation was not allowed to replace
     stamp: int = 0  # see StoreReadings.stamp
-    may_repeat: bool = False  # a split post needs JoinRepetition, unless it overwrites
+    # Unlike `overwritten` and `pending_intervals`, these two do not depend on any stored value.
+    existing: int = 0  # were posted, and had a reading before
+    incomplete: int = 0  # received a part, and have no reading yet
+    is_superseded: bool = False  # a duplicate post, of which a value was written or undone since
+    is_conflict: bool = False  # nothing was stored, because the request_id had other rows
 
     def __add__(self, other: "OperationResult") -> "OperationResult":
         return OperationResult(
@@ -91,19 +75,21 @@ class OperationResult(Struct, frozen=True, omit_defaults=True):
             self.pending_intervals + other.pending_intervals,
             other.change_id or self.change_id,
             self.kept + other.kept,
-            may_repeat=self.may_repeat or other.may_repeat,
+            existing=self.existing + other.existing,
+            incomplete=self.incomplete + other.incomplete,
         )
 
 
 class RequestRecord(OperationResult, frozen=True):
-    """The sum of the results for one request id. Only a post has a stamp."""
+    """The sum of the results for one request id. Only a post has a stamp and the fields below."""
 
     change_ids: tuple[str, ...] = ()  # that hold its values
-    joined_ids: tuple[str, ...] = ()  # of the changes whose values it has repeated
+    rows_digest: str = ""
+    operation_count: int = 0  # that were applied; 0 if a release before 0.7.0 accepted the post
 
     def add_result(self, result: OperationResult) -> "RequestRecord":
         fields: dict[str, Any] = asdict(self + result) | {"stamp": self.stamp}
-        return RequestRecord(**fields, change_ids=self.change_ids, joined_ids=self.joined_ids)
+        return replace(self, **fields)
 
     def get_result(self) -> OperationResult:
         return OperationResult() + self
@@ -116,32 +102,22 @@ class _Operation(Struct, frozen=True, kw_only=True):
 
 
 class StoreReadings(_Operation, frozen=True, kw_only=True, tag="StoreReadings"):
-    """Posted readings. If they overwrite a stored value, they form a change that can be undone.
+    """Posted readings. If a request overwrites a value, all that it has changed is one change.
 
-    The operations with one request_id are one write, at the time of the first. Each adds the cells
-    that the earlier ones lacked, and gets the sum of all their results.
+    The operations with one request_id are one write, with the stamp of the first. Each is applied
+    once, and gets the sum of all their results.
     """
 
     block: ReadingBlock  # NaN leaves a stored value unchanged
     parts: tuple[ReadingParts, ...] = ()
     imported: bool = False  # exempt from retention
     is_split: bool = False  # the request has several operations
-    is_last: bool = False  # of those
-    legacy_position: int = 0  # release 0.5.0 recorded this operation as REQUEST_ID-POSITION
+    position: int = 0  # among those
+    rows_digest: str = ""  # of all those, if the client chose the request_id
+    former_request_id: str = ""  # under which a release before 0.7.0 recorded the same request
+    legacy_position: int | None = None  # None unless release 0.6.0 logged this operation
     # Unless it is None, the first result of a request has its stamp. 0 selects the next one.
     stamp: int | None = None
-
-
-class JoinRepetition(_Operation, frozen=True, kw_only=True, tag="JoinRepetition"):
-    """Move what a split post has only repeated to the changes that wrote it, in a span's chunks.
-
-    Until then it is a later write, since any of its operations might overwrite.
-    """
-
-    post_id: str  # its request_id
-    start: int
-    end: int
-    is_last: bool
 
 
 class ImportReadings(_Operation, frozen=True, kw_only=True, tag="ImportReadings"):
@@ -164,22 +140,37 @@ class DeleteReadings(_Operation, frozen=True, kw_only=True, tag="DeleteReadings"
     is_last: bool = True  # of its change
 
 
-class RevertChange(_Operation, frozen=True, kw_only=True, tag="RevertChange"):
-    """Undo or redo the part of a change that lies in a span of whole chunks."""
+class _ChangesOperation(_Operation, frozen=True, kw_only=True):
+    """Concerns the part of some changes that lies in a span of whole chunks."""
 
     change_id: str
+    other_ids: tuple[str, ...] = ()
+    start: int
+    end: int
+
+    def get_change_ids(self) -> tuple[str, ...]:
+        return self.change_id, *self.other_ids
+
+
+class RevertChange(_ChangesOperation, frozen=True, kw_only=True, tag="RevertChange"):
+    """Undo or redo changes."""
+
     is_undone: bool
-    start: int
-    end: int
-    stamp: int = 0  # of a reversal that is copied from a backup
 
 
-class FinalizeChange(_Operation, frozen=True, kw_only=True, tag="FinalizeChange"):
-    """Discard what an undo or redo of a change would need, in a span of whole chunks."""
+class RevertRepetitions(_ChangesOperation, frozen=True, kw_only=True, tag="RevertRepetitions"):
+    """Write back what the changes have replaced, where a later write has repeated their value.
 
-    change_id: str
-    start: int
-    end: int
+    It regards them as undone, so its preview counts those readings before the undo.
+    """
+
+    new_change_id: str
+    description: str
+    selection_digest: str  # see Change
+
+
+class FinalizeChange(_ChangesOperation, frozen=True, kw_only=True, tag="FinalizeChange"):
+    """Discard what an undo or redo of changes would need."""
 
 
 class ExpireReadings(_Operation, frozen=True, kw_only=True, tag="ExpireReadings"):
@@ -190,54 +181,42 @@ class ExpireReadings(_Operation, frozen=True, kw_only=True, tag="ExpireReadings"
     expiry_end: int = 0  # earlier readings have expired, if the proposer's clock is right
 
 
-class ShiftStamps(_Operation, frozen=True, kw_only=True, tag="ShiftStamps"):
-    """Move the stamps from `first_stamp` on above `saved_stamp`, in a span of whole chunks.
-
-    An interrupted sequence keeps its own range, and the next one completes it.
-    """
-
-    first_stamp: int  # 0 only completes an interrupted sequence
-    saved_stamp: int
-    start: int
-    end: int
-    is_last: bool = False
-
-
 class MergeRecords(_Operation, frozen=True, kw_only=True, tag="MergeRecords"):
-    """Add records of a backup. Changes come before the layers that refer to them."""
+    """Ends a restore."""
 
-    stamp: int  # the backup's highest
-    history_id: int = 0
+    stamp: int = 0  # unused
     screening: bytes | None = None  # the site reloads its history, with this snapshot if not empty
-    sessions: list[Session] = []
-    fork: LegacyFork | None = None
-    changes: list[Change] = []
-    final_changes: list[FinalChange] = []
-    requests: list[tuple[str, RequestRecord]] = []  # newest first
-    layers: dict[int, bytes] = {}  # an encoded list of Layer by chunk index
     screening_part: bytes = b""  # of a snapshot that exceeds one operation; `screening` is its last
     screening_index: int = 0  # the number of earlier parts
+    layers: dict[int, bytes] = {}  # as in RestoreValues
 
 
 class RestoreValues(_Operation, frozen=True, kw_only=True, tag="RestoreValues"):
-    """Import the values of a backup that differ, except over those that were posted after it."""
+    """Only in the log of release 0.6.0. It fills gaps and changes no stored value."""
 
-    change_id: str
-    description: str
-    layers: dict[int, bytes]  # as in MergeRecords
+    layers: dict[int, bytes]  # a backup's encoded list of Layer, by chunk index
+
+
+class JoinRepetition(_Operation, frozen=True, kw_only=True, tag="JoinRepetition"):
+    """Only in the log of release 0.6.0. It has no effect."""
+
+
+class ShiftStamps(_Operation, frozen=True, kw_only=True, tag="ShiftStamps"):
+    """Only in the log of release 0.6.0. It has no effect."""
 
 
 Operation = (
     StoreReadings
-    | JoinRepetition
     | ImportReadings
     | DeleteReadings
     | RevertChange
+    | RevertRepetitions
     | FinalizeChange
     | ExpireReadings
-    | ShiftStamps
     | MergeRecords
     | RestoreValues
+    | JoinRepetition
+    | ShiftStamps
 )
 
 

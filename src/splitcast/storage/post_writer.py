@@ -17,7 +17,7 @@ from splitcast.errors import ReplicaUnavailableError, StorageError
 from splitcast.region.readings import ReadingParts
 from splitcast.storage.changes import OperationWriter
 from splitcast.storage.operations import OperationResult
-from splitcast.storage.posts import plan_request, plan_revision
+from splitcast.storage.posts import RequestKey, plan_request
 from splitcast.storage.stamps import POST_BIT, STAMP_STEP
 
 MAX_RECORDED_POST_COUNT = 16_384
@@ -47,7 +47,7 @@ class PostWriter:
         self._forgotten_time = -float("inf")  # of the last arrival whose stamp is not recorded
 
     def store_post(
-        self, contents: list[ReadingParts], request_id: str, arrival_time: float
+        self, contents: list[ReadingParts], key: RequestKey | None, arrival_time: float
     ) -> OperationResult:
         blocks = [item.block for item in contents]
         post = Post(
@@ -56,7 +56,7 @@ class PostWriter:
             max((block.timestamps.item(-1) for block in blocks), default=0) + self._interval_s,
             frozenset().union(*(block.detector_ids for block in blocks)),
         )
-        first, *others = plan_request(contents, request_id)
+        first, *others = plan_request(contents, key)
         with self._exclude_overlapping_posts(post) as stamp:
             try:
                 result = self._writer(replace(first, stamp=stamp))
@@ -67,10 +67,11 @@ class PostWriter:
             if result.stamp:
                 with self._condition:
                     self._record_stamp(post, result.stamp)
+        if result.is_conflict:
+            return result
         # The others get the same stamp, and the sum of all results.
         results = [result, *map(self._writer, others)]
-        results += map(self._writer, list(plan_revision([first, *others], results)))
-        return results[-1]
+        return replace(results[-1], is_superseded=any(item.is_superseded for item in results))
 
     @contextmanager
     def _exclude_overlapping_posts(self, post: Post) -> Iterator[int]:

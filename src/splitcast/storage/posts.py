@@ -3,18 +3,28 @@
 import secrets
 from collections.abc import Iterable, Iterator
 from itertools import compress
+from typing import NamedTuple
 
 import numpy as np
+import xxhash
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from splitcast.region.readings import ReadingBlock, ReadingParts, select_detectors
 from splitcast.storage.changes import plan_post
 from splitcast.storage.chunks import EMPTY_BLOCK, find_readings, merge_blocks, select_rows
 from splitcast.storage.layers import WHOLE_INTERVALS
-from splitcast.storage.operations import JoinRepetition, OperationResult, StoreReadings
+from splitcast.storage.operations import StoreReadings
 from splitcast.storage.readings import MAX_READINGS_PER_TRANSACTION
 
 MAX_OPERATION_ROW_COUNT = 2880
+
+
+class RequestKey(NamedTuple):
+    """What identifies the attempts of a post that has an Idempotency-Key."""
+
+    request_id: str
+    former_request_id: str = ""  # see StoreReadings
 
 
 def split_contents(
@@ -38,45 +48,44 @@ def split_contents(
             yield ReadingParts(content.period_s, rows)
 
 
-def plan_request(contents: list[ReadingParts], request_id: str = "") -> list[StoreReadings]:
+def plan_request(
+    contents: list[ReadingParts], key: RequestKey | None = None
+) -> list[StoreReadings]:
     """Return one operation for a live request, and one for each of `contents` for a large one."""
     row_count = sum(len(item.block.timestamps) for item in contents)
-    detector_count = len({key for item in contents for key in item.block.detector_ids})
-    if (
-        row_count <= MAX_OPERATION_ROW_COUNT
-        and row_count * detector_count <= MAX_READINGS_PER_TRANSACTION
-    ):
-        return [replace(_plan_operation(contents), request_id=request_id)]
-    request_id = request_id or secrets.token_hex(16)
-    # Release 0.5.0 had the same operations, without the parts whose sums the request has too.
-    legacy = [item for item in contents if bool(item.period_s) == bool(contents[0].period_s)]
-    was_split = sum(len(item.block.timestamps) for item in legacy) > MAX_OPERATION_ROW_COUNT
+    detector_count = len({name for item in contents for name in item.block.detector_ids})
+    is_split = (
+        row_count > MAX_OPERATION_ROW_COUNT
+        or row_count * detector_count > MAX_READINGS_PER_TRANSACTION
+    )
+    rows_digest = _compute_rows_digest(contents) if key else ""
+    key = key or RequestKey(secrets.token_hex(16) if is_split else "")
     return [
         replace(
-            _plan_operation([item]),
-            request_id=request_id,
-            is_split=True,
-            is_last=position == len(contents) - 1,
-            legacy_position=position if was_split and position < len(legacy) else 0,
+            _plan_operation(group),
+            request_id=key.request_id,
+            former_request_id=key.former_request_id,
+            rows_digest=rows_digest,
+            is_split=is_split,
+            position=position,
         )
-        for position, item in enumerate(contents)
+        for position, group in enumerate([[item] for item in contents] if is_split else [contents])
     ]
 
 
-def plan_revision(
-    operations: list[StoreReadings], results: list[OperationResult]
-) -> Iterator[JoinRepetition]:
-    """Complete a request whose `operations` have returned `results`."""
-    for operation, result in zip(operations, results, strict=True):
-        if result.may_repeat and operation.is_split and not results[-1].overwritten:
-            times = (operation.parts[0].block if operation.parts else operation.block).timestamps
-            yield JoinRepetition(
-                time=operation.time,
-                post_id=operation.request_id,
-                start=times.item(0),
-                end=times.item(-1) + 1,
-                is_last=operation.is_last,
-            )
+def _compute_rows_digest(contents: list[ReadingParts]) -> str:
+    """The digest covers how the rows are split too, since each operation is applied only once."""
+    digest = xxhash.xxh3_128()
+    for item in contents:
+        block, detector_ids = item.block, item.block.detector_ids
+        columns = sorted(range(len(detector_ids)), key=detector_ids.__getitem__)
+        digest.update(msgpack.encode((item.period_s, sorted(detector_ids))))
+        digest.update(block.timestamps.astype("<i8").tobytes())
+        for quantity, values in sorted(block.values.items()):
+            if not np.isnan(values).all():
+                digest.update(quantity.encode())
+                digest.update(np.nan_to_num(values[:, columns], nan=-1).astype("<f4").tobytes())
+    return digest.hexdigest()
 
 
 def _plan_operation(contents: list[ReadingParts]) -> StoreReadings:

@@ -2,13 +2,13 @@
 
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.errors import CorruptStoreError, StorageError
+from splitcast.errors import StorageError
 from splitcast.region.files import PRIVATE_MODE, replace_file
 from splitcast.region.readings import ReadingBlock
 from splitcast.storage.chunks import CHUNK_INTERVALS, Chunk, merge_chunks, select_rows, split_block
@@ -19,7 +19,6 @@ from splitcast.storage.operations import (
     MergeRecords,
     Operation,
     OperationResult,
-    Session,
     StoreReadings,
 )
 from splitcast.storage.records import (
@@ -37,7 +36,6 @@ MAP_SIZE = 64 << 30
 MAX_CHUNKS_PER_TRANSACTION = 45  # one day of 1-minute readings
 MAX_READINGS_PER_TRANSACTION = 350_000  # 4.2 MB with three quantities
 MAX_MAPPED_CHUNK_COUNT = 16
-MAX_FEED_DELAY_S = 900  # a post that changes a reading longer before the newest one is a backfill
 RESTORED_SCREENING_FILE = "screening-restored.msgpack"  # the next history starts with it
 
 
@@ -71,9 +69,7 @@ class ReadingStore:
             allows_read_only=allows_read_only,
         )
         self._mapped_chunk_count = 0
-        self._has_session = False
         self.written_version = 0  # after this process's last operation, and so durable
-        self.was_backfill = False  # that operation
         try:
             with self.open_records() as records:
                 self._summary = _Summary(-1, records.metadata, None)
@@ -88,19 +84,12 @@ class ReadingStore:
         ):
             self._write_restored_screening(operation)
         with self.open_records(is_read_only=False) as records:
-            backfill_end = None if log_index else _find_backfill_end(records, operation)
             state_machine = StateMachine(records)
             result = state_machine.apply_operation(operation)
-            was_backfill = backfill_end is not None and any(
-                write.changes_readings_before(backfill_end) for write in state_machine.post_writes
-            )
             records.metadata.applied_index = log_index or records.metadata.applied_index
-            if not (self._has_session or log_index):
-                records.add_sessions([Session(records.metadata.stamp, operation.time)])
             records.write_metadata()
             commit_id, summary = records.transaction.id(), self._summary
-        self._has_session = True
-        self.written_version, self.was_backfill = records.metadata.version, was_backfill
+        self.written_version = records.metadata.version
         posted = state_machine.posted_chunks
         is_next = (commit_id, self.written_version) == (
             summary.commit_id + 1,
@@ -175,10 +164,10 @@ class ReadingStore:
         with self.open_records() as records:
             return _find_latest_timestamp(records, end)
 
-    def list_changes(self) -> list[Change]:
+    def list_changes(self, includes_revisions: bool = True) -> list[Change]:
         """Return the changes that can be undone or redone, oldest first."""
         with self.open_records() as records:
-            return [change for change in records.list_changes() if change.is_listed]
+            return [each for each in records.list_changes(includes_revisions) if each.is_listed]
 
     def compute_expiry_end(self, retention_days: int) -> int:
         """Return the time before which posted readings have expired, although some may remain.
@@ -222,11 +211,13 @@ class ReadingStore:
             prefixes = *CONTENT_PREFIXES, EXPIRY_PREFIX, METADATA_KEY, VERSION_PREFIX
             known_count = sum(map(records.count_keys, prefixes))
             known_count += len(records.list_changes()) + len(records.list_final_changes())
+            known_count += sum(len(records.list_revision_names(index)) for index in indexes)
             known_count += 2 * len(dict(records.read_requests()))
             records.require_consistency(known_count == records.count_keys(b""))
         for index in indexes:
             with self.open_records() as records:
                 layers = records.read_layers(index, chunk := records.read_chunk(index))
+                list(records.read_revisions(index))
                 has_expiry_key = records.has_key(get_key(EXPIRY_PREFIX, index))
                 records.require_consistency(
                     has_expiry_key != chunk.imported
@@ -289,23 +280,10 @@ class ReadingStore:
 def _is_retained(records: Records, index: int, chunk: Chunk) -> bool:
     if chunk.imported:
         return True
-    changes = (records.read_change(layer.change_id) for layer in records.read_layers(index, chunk))
+    change_ids = {layer.change_id for layer in records.read_layers(index, chunk)}
+    changes = map(records.read_change, [*change_ids, *records.list_revision_names(index)])
     now = time.time()
     return any(change and not change.is_past_undo_period(now, now) for change in changes)
-
-
-def _find_backfill_end(records: Records, operation: Operation) -> int | None:
-    """Return the time before which a change by `operation` is a backfill, if it can be one."""
-    if not isinstance(operation, StoreReadings):
-        return None
-    now, blocks = int(operation.time), (operation.block, *(item.block for item in operation.parts))
-    times = [block.timestamps.item(0) for block in blocks if len(block.timestamps)]
-    if min(times, default=now) >= now - MAX_FEED_DELAY_S:
-        return None
-    latest_timestamp: int | None = now
-    with suppress(CorruptStoreError):  # a post to intact chunks must still succeed
-        latest_timestamp = _find_latest_timestamp(records, now)
-    return latest_timestamp and latest_timestamp - MAX_FEED_DELAY_S
 
 
 def _find_latest_timestamp(records: Records, end: int | None = None) -> int | None:

@@ -13,13 +13,14 @@ prefix. Every value has a checksum.
     p CHUNK_INDEX PERIOD     parts of intervals, in format 2 only
     q REQUEST_NUMBER         a request id, to delete the oldest
     r REQUEST_ID             the result of that request
+    u CHUNK_INDEX NAME       a revision: layers that only an undo reads
     v VERSION CHUNK_INDEX    one per chunk: the version of its newest write
 
-Format 1 had only c, e, m and v, and format 2 no stamps. `migration.py` reads both. The first write
-marks a store as format 3.
+Format 1 had only c, e, m and v, format 2 no stamps, and format 3 no u. `migration.py` reads the
+first two. The first write marks a store as format 4.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from functools import cached_property
 from itertools import chain, takewhile
 from pathlib import Path
@@ -34,12 +35,13 @@ from splitcast.storage import migration
 from splitcast.storage.checksums import add_checksum, verify_checksum
 from splitcast.storage.chunks import CHUNK_INTERVALS, Chunk
 from splitcast.storage.layers import WHOLE_INTERVALS, Layer, combine_layers, has_imported_content
-from splitcast.storage.operations import Change, FinalChange, RequestRecord, Session
-from splitcast.storage.stamps import STAMP_STEP, StampShift, has_tombstones
+from splitcast.storage.operations import Change, FinalChange, RequestRecord
+from splitcast.storage.stamps import STAMP_STEP, has_tombstones
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
+FIRST_STAMPED_FORMAT = 3
 REQUEST_LIMIT = 32_768  # ids that are remembered: 22 days of one request a minute
-MAX_SESSION_COUNT = 64
+REVISION_ID_PREFIX = "p"  # sorts after the ids of all other changes, which are hexadecimal
 
 CHUNK_PREFIX = b"c"
 EXPIRY_PREFIX = b"e"
@@ -50,6 +52,7 @@ METADATA_KEY = b"m"
 PARTS_PREFIX = b"p"
 REQUEST_NUMBER_PREFIX = b"q"
 REQUEST_PREFIX = b"r"
+REVISION_PREFIX = b"u"
 VERSION_PREFIX = b"v"
 CONTENT_PREFIXES = (CHUNK_PREFIX, LAYERS_PREFIX, PARTS_PREFIX)
 INTEGER_SIZE = 8
@@ -66,14 +69,9 @@ class Metadata(Struct):
     rewrite_version: int = 0  # of the newest undo, deletion or overwriting import
     applied_index: int = 0  # in a replicated site's log
     request_count: int = 0
-    post_change_ids: list[str] = []  # the newest changes that later posts may extend
     stamp: int = 0  # of the newest operation
-    history_id: int = 0  # the stamp of the first operation; 0 if an earlier format had it
-    sessions: list[Session] = []  # the newest MAX_SESSION_COUNT; a replica adds none
-    pending_shift: StampShift | None = None  # see ShiftStamps
-    is_restoring: bool = False  # another history, until MergeRecords.screening ends that
     expiry_end: int = 0  # see ExpireReadings
-    legacy_index: int = 0  # the last applied_index in format 2
+    legacy_index: int = 0  # the last applied_index in an earlier format
     legacy_version: int = 0  # stands for the version of a chunk that was emptied in format 2
 
 
@@ -95,6 +93,18 @@ class StoredLayers(Struct, array_like=True):
     chunk_index: int | None = None
     chunk_version: int = 0  # 0 without current readings
     stamp: int = 0
+
+
+class Revision(Struct, frozen=True):
+    """The layers of one overwriting post in one chunk, or replaced values that an undo may need."""
+
+    chunk_index: int
+    name: str  # that post's change_id, or a stamp
+    layers: list[Layer]
+    stamp: int = 0  # of this record
+
+    def get_key(self) -> bytes:
+        return get_key(REVISION_PREFIX, self.chunk_index) + self.name.encode()
 
 
 class Records:
@@ -125,16 +135,13 @@ class Records:
             )
         if metadata.format_version < FORMAT_VERSION:
             metadata.legacy_index = metadata.applied_index
+        if metadata.format_version < FIRST_STAMPED_FORMAT:
             metadata.legacy_version = metadata.rewrite_version
             metadata.stamp = (metadata.version + 1) * STAMP_STEP
         return metadata
 
     def write_metadata(self) -> None:
         self._write_record(METADATA_KEY, replace(self.metadata, format_version=FORMAT_VERSION))
-
-    def add_sessions(self, sessions: Iterable[Session]) -> None:
-        by_time = {session.time: session for session in (*sessions, *self.metadata.sessions)}
-        self.metadata.sessions = sorted(by_time.values())[-MAX_SESSION_COUNT:]
 
     def import_metadata(self, metadata: Metadata) -> None:
         """Begin an empty store with the metadata of another, of any format."""
@@ -271,8 +278,27 @@ class Records:
         keys = [get_key(prefix, index) for prefix in (CHUNK_PREFIX, EXPIRY_PREFIX, LAYERS_PREFIX)]
         if chunk:
             keys.append(get_key(VERSION_PREFIX, chunk.version, index))
+        prefix = get_key(REVISION_PREFIX, index)
+        keys += [prefix + key for key in self._scan_keys(prefix)]
         for key in (*keys, *self._list_legacy_keys(index)):
             self._write_record(key, None)
+
+    def list_revision_names(self, index: int) -> list[str]:
+        return [
+            key.decode(errors="replace") for key in self._scan_keys(get_key(REVISION_PREFIX, index))
+        ]
+
+    def read_revisions(self, index: int) -> Iterator[Revision]:
+        prefix = get_key(REVISION_PREFIX, index)
+        for key in list(self._scan_keys(prefix)):
+            revision = self._read_record(prefix + key, Revision)
+            assert revision
+            self.require_consistency(revision.get_key() == prefix + key)
+            yield revision
+
+    def write_revision(self, revision: Revision) -> None:
+        """A revision without layers is deleted."""
+        self._write_record(revision.get_key(), revision if revision.layers else None)
 
     def read_change(self, change_id: str) -> Change | None:
         change = self._read_record(CHANGE_PREFIX + change_id.encode(), Change)
@@ -283,20 +309,35 @@ class Records:
             CHANGE_PREFIX + change.change_id.encode(), replace(change, stamp=self.metadata.stamp)
         )
 
-    def list_changes(self) -> list[Change]:
+    def list_changes(self, includes_revisions: bool = True) -> list[Change]:
         """Return the changes, oldest first, including those that `is_listed` hides from users."""
         changes = (
             migration.convert_change(change, self.metadata.legacy_version)
-            for change in self._list_named(CHANGE_PREFIX, Change)
+            for change in takewhile(
+                lambda change: includes_revisions or not is_revision_id(change.change_id),
+                self._list_named(CHANGE_PREFIX, Change),
+            )
         )
         return sorted(changes, key=lambda change: change.created_at)
+
+    def read_revision_changes(self, first_stamp: int = 0) -> Iterator[Change]:
+        """Yield the changes that have revisions, from `first_stamp` on, oldest first."""
+        return self._list_named(CHANGE_PREFIX, Change, create_revision_id(first_stamp).encode())
+
+    def read_newest_revision_changes(self) -> Iterator[Change]:
+        """Like `read_revision_changes`, newest first."""
+        cursor, prefix = self.transaction.cursor(), CHANGE_PREFIX + REVISION_ID_PREFIX.encode()
+        if cursor.set_range(prefix + b"\xff"):  # the metadata follows all changes
+            while cursor.prev() and bytes(cursor.key()).startswith(prefix):
+                yield self._decode_record(cursor.value(), Change)
 
     def read_final_change(self, change_id: str) -> FinalChange | None:
         return self._read_record(FINAL_CHANGE_PREFIX + change_id.encode(), FinalChange)
 
     def write_final_change(self, change: FinalChange) -> None:
         self._write_record(CHANGE_PREFIX + change.change_id.encode(), None)
-        self._write_record(FINAL_CHANGE_PREFIX + change.change_id.encode(), change)
+        if change.is_undone or not is_revision_id(change.change_id):
+            self._write_record(FINAL_CHANGE_PREFIX + change.change_id.encode(), change)
 
     def list_final_changes(self) -> list[FinalChange]:
         return list(self._list_named(FINAL_CHANGE_PREFIX, FinalChange))
@@ -319,19 +360,6 @@ class Records:
                 self._write_record(REQUEST_PREFIX + oldest_id.encode(), None)
         self._write_record(key, request)
 
-    def merge_requests(self, requests: Iterable[tuple[str, RequestRecord]]) -> None:
-        """Add another store's requests, newest first: as the oldest, or in place of older ones."""
-        for request_id, request in requests:
-            if self.has_key(key := REQUEST_PREFIX + request_id.encode()):
-                continue
-            newest = self.metadata.request_count
-            oldest = next(map(decode_integer, self._scan_keys(REQUEST_NUMBER_PREFIX)), newest + 1)
-            if newest - oldest + 1 < REQUEST_LIMIT:
-                self._write_record(get_key(REQUEST_NUMBER_PREFIX, oldest - 1), request_id)
-                self._write_record(key, request)
-            elif request.stamp > next(self.read_requests())[1].stamp:
-                self.write_request(request_id, request)
-
     def read_requests(self) -> Iterator[tuple[str, RequestRecord]]:
         """Yield each id with its record, oldest first."""
         for key in self._scan_keys(REQUEST_NUMBER_PREFIX):
@@ -351,8 +379,10 @@ class Records:
         prefix = get_key(PARTS_PREFIX, index)
         return [prefix + key for key in self._scan_keys(prefix)]
 
-    def _list_named(self, prefix: bytes, record_type: type[Named]) -> Iterator[Named]:
-        for key in self._scan_keys(prefix):
+    def _list_named(
+        self, prefix: bytes, record_type: type[Named], first: bytes = b""
+    ) -> Iterator[Named]:
+        for key in self._scan_keys(prefix, first):
             record = self._read_record(prefix + key, record_type)
             assert record
             self.require_consistency(record.change_id.encode() == key)
@@ -409,6 +439,15 @@ def _encode_layers(
 
 def _encode_values(chunk: Chunk) -> bytes:
     return msgpack.encode(replace(chunk, version=0, imported=False, stamps=[]))
+
+
+def create_revision_id(stamp: int) -> str:
+    """The ids sort by time, so that the oldest and the newest changes are found without a scan."""
+    return f"{REVISION_ID_PREFIX}{stamp // STAMP_STEP:012x}"
+
+
+def is_revision_id(change_id: str) -> bool:
+    return change_id.startswith(REVISION_ID_PREFIX)
 
 
 def get_key(prefix: bytes, *integers: int) -> bytes:

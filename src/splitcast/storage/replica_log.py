@@ -8,7 +8,8 @@ h           the format version, the vote, the commit index, the stores' mark, th
 
 `logged_steps.py` has the records of the steps. Version 1 had the base in `h`, the mark and
 whole shared files in a record `a`, and the change time of the seal's file as the seal. Version 2
-had a record `o` and no write number. The first write migrates either.
+had a record `o` and no write number. Version 3 differs only in the operations of its entries.
+The first write migrates each.
 """
 
 import os
@@ -34,7 +35,7 @@ from splitcast.storage.seal import read_seal
 from splitcast.storage.structure import read_meta_page, verify_cached_pages
 from splitcast.storage.witness import Witness
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 SEAL_FILE = "seal"
 MAP_SIZE = 4 << 30
 APPLIED_KEY, BASE_KEY, CONFIGURATION_KEY, HEADER_KEY, ORPHANS_KEY = b"a", b"b", b"c", b"h", b"o"

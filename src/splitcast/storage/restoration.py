@@ -21,6 +21,7 @@ from splitcast.storage.changes import (
     limit_text,
     run_operations,
 )
+from splitcast.storage.chunk_write import ChunkWrite
 from splitcast.storage.chunks import (
     EMPTY_BLOCK,
     TOMBSTONE,
@@ -36,7 +37,6 @@ from splitcast.storage.layers import (
     Layer,
     compute_readings,
     has_imported_content,
-    rename_layers,
     select_valid_cells,
 )
 from splitcast.storage.operations import ImportReadings, MergeRecords, OperationResult
@@ -141,8 +141,8 @@ class Restoration:
 
     def _read_layers(self, source: ReadingStore, index: int) -> list[Layer]:
         with source.open_records() as records:
-            layers = records.read_layers(index, records.read_chunk(index))
-        return [layer for layer in rename_layers(layers, self._aliases) if not layer.is_undone]
+            layers = ChunkWrite(records, index, self._aliases).read_all_layers()
+        return [layer for layer in layers if not layer.is_undone]
 
     def _plan_imports(
         self, fills: Iterable[_Fill], template: ImportReadings

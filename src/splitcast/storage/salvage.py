@@ -21,6 +21,7 @@ from splitcast.storage.chunks import Chunk, count_differences
 from splitcast.storage.commit_marker import CommitMarker
 from splitcast.storage.environment import DATA_FILE
 from splitcast.storage.layers import (
+    REVISIONS_ID,
     Layer,
     combine_layers,
     compute_readings,
@@ -28,7 +29,14 @@ from splitcast.storage.layers import (
 from splitcast.storage.operations import LOST_CHANGE_DESCRIPTION, Change, FinalChange, RequestRecord
 from splitcast.storage.page_scan import PageScanner, ScannedValue
 from splitcast.storage.readings import MAX_CHUNKS_PER_TRANSACTION, ReadingStore
-from splitcast.storage.records import Metadata, Records, StoredLayers, decode_integer, get_key
+from splitcast.storage.records import (
+    Metadata,
+    Records,
+    Revision,
+    StoredLayers,
+    decode_integer,
+    get_key,
+)
 from splitcast.storage.stamps import (
     find_newest_stamp,
     rename_detectors,
@@ -36,7 +44,15 @@ from splitcast.storage.stamps import (
 
 INDEX_KEY_SIZE, PAIR_KEY_SIZE = 1 + keys.INTEGER_SIZE, 1 + 2 * keys.INTEGER_SIZE
 MAX_TIMESTAMP = 1 << 33  # a key with a later time is damaged
-_RECORD_TYPES = (Chunk, StoredLayers, Change, Metadata, FinalChange, migration.LegacyParts)
+_RECORD_TYPES = (
+    Chunk,
+    StoredLayers,
+    Revision,
+    Change,
+    Metadata,
+    FinalChange,
+    migration.LegacyParts,
+)
 
 
 class Losses(NamedTuple):
@@ -86,7 +102,7 @@ def salvage_store(
         salvage.copy_records()
     return Losses(
         _list_spans(salvage.lost_indexes | salvage.deletion_indexes, target.chunk_span_s),
-        _list_spans(salvage.history_indexes, target.chunk_span_s),
+        _list_spans(salvage.history_indexes | salvage.revision_indexes, target.chunk_span_s),
         salvage.corrupt_record_count,
         max(CommitMarker(directory).read_id() - salvage.scanner.commit_id, 0),
         salvage.scanner.has_intact_tree,
@@ -107,6 +123,7 @@ class _Salvage:
         self.versions: dict[int, int] = {}  # by chunk index, from the keys that have them
         self.lost_indexes: set[int] = set()
         self.history_indexes: set[int] = set()
+        self.revision_indexes: set[int] = set()  # that have lost the undo history of a post
         self.deletion_indexes: set[int] = set()  # whose lost history may have deleted readings
         self.corrupt_record_count = 0
         for value in self.scanner.scan_values():
@@ -142,6 +159,9 @@ class _Salvage:
             legacy_parts[decode_integer(key[1:])].append(
                 (parts, decode_integer(key[INDEX_KEY_SIZE:]))
             )
+        revision_keys = defaultdict(list)
+        for key in self._list_keys(keys.REVISION_PREFIX):
+            revision_keys[decode_integer(key[1:])].append(key)
         content_keys = (key for prefix in keys.CONTENT_PREFIXES for key in self._list_keys(prefix))
         indexes = sorted({*self.versions, *(decode_integer(key[1:]) for key in content_keys)})
         for offset in range(0, len(indexes), MAX_CHUNKS_PER_TRANSACTION):
@@ -155,9 +175,20 @@ class _Salvage:
                         )
                     for layer in layers:
                         _register_layer(records, layer)
+                    if any(layer.change_id for layer in layers):
+                        self._copy_revisions(records, revision_keys[index])
                     layers = combine_layers(layers, records.interval_s)
                     records.write_chunk(index, None, chunk, layers)
                 records.write_metadata()
+
+    def _copy_revisions(self, records: Records, revision_keys: list[bytes]) -> None:
+        """Without their chunk's tombstones, an undo would merge deleted readings back."""
+        for key in revision_keys:
+            revision = self._read_record(key, Revision)
+            if revision and revision.chunk_index not in self.history_indexes:
+                records.write_revision(revision)
+                for layer in revision.layers:
+                    _register_layer(records, layer)
 
     def _recover_layers(self, records: Records, index: int) -> list[Layer]:
         """An older copy of a corrupt chunk is used unless readings were removed since."""
@@ -239,6 +270,8 @@ class _Salvage:
             self.lost_indexes.add(decode_integer(key[1:]))
         elif prefix in keys.CONTENT_PREFIXES and len(key) in (INDEX_KEY_SIZE, PAIR_KEY_SIZE):
             self.history_indexes.add(decode_integer(key[1:]))
+        elif prefix == keys.REVISION_PREFIX and len(key) > INDEX_KEY_SIZE:
+            self.revision_indexes.add(decode_integer(key[1:]))
         elif key[1:2].isalnum():  # unlike the keys of LMDB's free list
             self.corrupt_record_count += value.payload is None and b"\0" not in key
 
@@ -269,6 +302,8 @@ class _Salvage:
                 return get_key(keys.LAYERS_PREFIX, index), (record.stamp,)
             case StoredLayers() if len(key) == INDEX_KEY_SIZE:
                 return keys.LAYERS_PREFIX + key[1:], (0,)
+            case Revision():
+                return record.get_key(), (record.stamp,)
             case Change():
                 order = record.stamp, record.updated_at
                 return keys.CHANGE_PREFIX + record.change_id.encode(), order
@@ -308,7 +343,7 @@ def _register_layer(records: Records, layer: Layer) -> None:
     """Make the metadata and the layer's change cover it. A lost change is listed as a post."""
     stamp, content = find_newest_stamp(layer.content), layer.content
     records.metadata.stamp = max(records.metadata.stamp, stamp)
-    if layer.change_id:
+    if layer.change_id not in ("", REVISIONS_ID):
         start, end = content.get_first_timestamp(), content.get_last_timestamp() + 1
         change = records.read_change(layer.change_id) or Change(
             change_id=layer.change_id,
@@ -319,7 +354,6 @@ def _register_layer(records: Records, layer: Layer) -> None:
             start=start,
             end=end,
             is_undone=layer.is_undone,
-            reversal_stamp=records.metadata.stamp,  # or an older backup's state would replace it
         )
         records.write_change(
             replace(change, start=min(change.start, start), end=max(change.end, end))

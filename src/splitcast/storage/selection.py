@@ -1,7 +1,6 @@
-"""Selects the cells that a repeated post or a conditional import may write."""
+"""Selects the cells that a post or a conditional import writes, and those that it changes."""
 
-from collections.abc import Callable, Iterator, Sequence
-from itertools import chain
+from collections.abc import Callable, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -11,12 +10,10 @@ from splitcast.storage.chunks import Chunk, count_differences, find_readings
 from splitcast.storage.layers import (
     WHOLE_INTERVALS,
     Layer,
-    combine_layers,
     compute_readings,
     merge_contents,
     select_valid_cells,
 )
-from splitcast.storage.operations import RequestRecord
 from splitcast.storage.stamps import (
     NO_STAMP,
     POST_BIT,
@@ -29,31 +26,51 @@ from splitcast.storage.stamps import (
 Masks = dict[Quantity, Mask]
 
 
-def remove_repeated_cells(
-    new_layers: Sequence[Layer], layers: Sequence[Layer], request: RequestRecord, interval_s: int
+def remove_written_cells(
+    new_layers: Sequence[Layer], layers: Sequence[Layer], stamp: int
 ) -> list[Layer]:
-    """Remove what an earlier attempt of `request` wrote, or a later write has replaced for good.
-
-    A request of format 2 has no stamp, and so only adds the readings that the chunk never held.
-    """
-    known_ids = "", *request.change_ids, *request.joined_ids
+    """Remove the cells that any of `layers`, undone or not, has written at or after `stamp`."""
 
     def compute_masks(block: StampedBlock, period_s: int) -> Masks:
-        masks = {quantity: stamps != NO_STAMP for quantity, stamps in block.stamps.items()}
-        for layer in layers:
-            is_same_period = layer.period_s == period_s
-            if (
-                is_same_period and layer.change_id in known_ids
-                if request.stamp
-                else is_same_period or layer.period_s == WHOLE_INTERVALS
-            ):
-                stored = decode_chunk(layer.content)
-                stored = stored.align_cells(block, 1 if is_same_period else interval_s)
-                for quantity, mask in masks.items():
-                    mask &= stored.get_stamps(quantity) < request.stamp
-        return masks
+        contents = [replace(layer, is_undone=False) for layer in layers]
+        stored = merge_contents(contents, period_s).align_cells(block)
+        return {quantity: stored.get_stamps(quantity) < stamp for quantity in block.values}
 
     return select_layers(new_layers, compute_masks)
+
+
+def split_unchanged_cells(
+    new_layers: Sequence[Layer], layers: Sequence[Layer], readings: Chunk | None, interval_s: int
+) -> tuple[list[Layer], list[Layer]]:
+    """Return the cells that differ from `readings` or from the valid parts, and the others."""
+    changed, unchanged = [layer for layer in new_layers if layer.period_s < 0], []
+    for layer in (layer for layer in new_layers if layer.period_s >= 0):
+        block, period_s = decode_chunk(layer.content), layer.period_s
+        stored = select_valid_cells(layers, period_s, interval_s) if period_s else None
+        stored = (stored or decode_chunk(readings)).align_cells(block)
+        is_equal = {key: values == stored.get_values(key) for key, values in block.values.items()}
+        changed += select_cells(layer, block, {key: ~mask for key, mask in is_equal.items()})
+        unchanged += select_cells(layer, block, is_equal)
+    return changed, unchanged
+
+
+def is_superseded(
+    layer: Layer, layers: Sequence[Layer], readings: Chunk | None, interval_s: int
+) -> bool:
+    """Return whether a cell of `layer`, which was stored, has been written or undone since.
+
+    It compares only stamps, since a write token may learn the result.
+    """
+    block = decode_chunk(layer.content)
+    own = merge_contents(layers, layer.period_s).align_cells(block)
+    wholes = merge_contents(layers, WHOLE_INTERVALS) if layer.period_s else decode_chunk(readings)
+    wholes = wholes.align_cells(block, interval_s)
+    return any(
+        ((own.get_stamps(key) != stamps) | (wholes.get_stamps(key) > stamps))[
+            stamps != NO_STAMP
+        ].any()
+        for key, stamps in block.stamps.items()
+    )
 
 
 def remove_overwriting_cells(
@@ -100,66 +117,12 @@ def remove_overwriting_parts(
     return select_layers(new_layers, compute_masks), sum(counts)
 
 
-def split_repeated_cells(
-    new_layers: Sequence[Layer],
-    layers: Sequence[Layer],
-    change_ids: Sequence[str],
-    interval_s: int,
-) -> list[Layer]:
-    """Move each new cell that repeats the current value of one of `change_ids` to that change.
-
-    It must be in a reading where those changes replaced a value. Others are later writes.
-    """
-    others = [layer for layer in layers if layer.change_id not in change_ids]
-    groups = {key: [layer for layer in layers if layer.change_id == key] for key in change_ids}
-    readings = list(_compute_variants(others, list(groups.values()), interval_s))
-    if len(groups) > 1:  # a prefix lacks the replaced parts that a later whole value needs
-        readings.append(compute_readings(layers, interval_s))
-    result = [item for item in new_layers if item.period_s < 0]
-    for layer in (item for item in new_layers if item.period_s >= 0):
-        block, imported = decode_chunk(layer.content), layer.content.imported
-        current = select_valid_cells(layers, layer.period_s, interval_s).align_cells(block)
-        is_eligible = _find_conflicts(readings, block, interval_s)
-        for change_id, group in groups.items():
-            own = merge_contents(group, layer.period_s).align_cells(block)
-            masks = {
-                key: is_eligible
-                & (values == own.get_values(key))
-                & (own.get_stamps(key) == current.get_stamps(key))
-                & (own.get_stamps(key) < block.stamps[key])
-                for key, values in block.values.items()
-            }
-            if content := encode_chunk(block.select_cells(masks), imported):
-                result.append(replace(layer, change_id=change_id, content=content))
-                block = block.select_cells({key: ~mask for key, mask in masks.items()})
-        if content := encode_chunk(block, imported):
-            result.append(replace(layer, content=content))
-    return result
-
-
-def _compute_variants(
-    base: list[Layer], groups: Sequence[list[Layer]], interval_s: int
-) -> Iterator[Chunk | None]:
-    """Yield the readings of `base` with no group, each group, and each prefix of `groups`.
-
-    The prefixes have the sums whose parts are in several groups.
-    """
-    yield compute_readings(prefix := base, interval_s)
-    for index, group in enumerate(groups):
-        yield compute_readings(base + group, interval_s)
-        prefix = [replace(layer, change_id="") for layer in prefix + group]
-        prefix = combine_layers(prefix, interval_s, list(chain(*groups[index + 1 :])))
-        yield compute_readings(prefix, interval_s)
-
-
-def _find_conflicts(chunks: Sequence[Chunk | None], block: StampedBlock, interval_s: int) -> Mask:
-    """Return, on the axes of `block`, whether any two `chunks` have different values."""
-    aligned = [decode_chunk(chunk).align_cells(block, interval_s) for chunk in chunks]
-    has_conflict = np.zeros_like(find_readings(block))
-    for quantity in block.values if aligned else ():
-        values = [each.get_values(quantity) for each in aligned]
-        has_conflict |= np.fmin.reduce(values) < np.fmax.reduce(values)
-    return has_conflict
+def select_cells(layer: Layer, block: StampedBlock, masks: Masks) -> list[Layer]:
+    """Return `layer` with some cells of `block` as its content, on the smallest axes, or none."""
+    if not any(mask.any() for mask in masks.values()):
+        return []
+    content = encode_chunk(block.select_cells(masks).remove_empty_columns(), layer.content.imported)
+    return [replace(layer, content=content)] if content else []
 
 
 def select_layers(

@@ -1,15 +1,15 @@
 """Write stamps: each stored value records when it was written, and whether a post wrote it.
 
 A stamp is a hybrid logical clock in Unix nanoseconds. It increases with each operation of a store,
-whatever its clock does, and orders the writes of diverged copies by wall time. Among the values of
-a cell, that with the highest stamp wins, so writes can be merged in any order and repeatedly.
+whatever its clock does. Among the values of a cell, that with the highest stamp wins, so writes can
+be merged in any order and repeatedly.
 """
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import reduce
-from itertools import cycle
-from typing import Any, NamedTuple
+from itertools import compress, count, cycle
+from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
@@ -59,6 +59,19 @@ class StampedBlock(ReadingBlock):
             {key: np.where(masks[key], self.get_stamps(key), NO_STAMP) for key in masks},
         )
 
+    def remove_empty_columns(self) -> "StampedBlock":
+        """Omit the detectors and the quantities that have no value and no tombstone."""
+        has_stamp = {key: (each != NO_STAMP).any(axis=0) for key, each in self.stamps.items()}
+        if not (quantities := [key for key, columns in has_stamp.items() if columns.any()]):
+            return StampedBlock(self.timestamps, (), {}, {})
+        columns = reduce(np.logical_or, has_stamp.values())
+        return StampedBlock(
+            self.timestamps,
+            tuple(compress(self.detector_ids, columns.tolist())),
+            {key: self.values[key][:, columns] for key in quantities},
+            {key: self.stamps[key][:, columns] for key in quantities},
+        )
+
     def align_cells(self, target: ReadingBlock, interval_s: int = 1) -> "StampedBlock":
         """Return the cells on the axes of `target`, whose times are rounded down to interval_s."""
         times, detector_ids = target.timestamps // interval_s * interval_s, target.detector_ids
@@ -84,25 +97,6 @@ class StampedBlock(ReadingBlock):
         if quantity in arrays:
             return arrays[quantity]
         return np.full((len(self.timestamps), len(self.detector_ids)), default)
-
-
-class StampShift(NamedTuple):
-    """Moves a store's newest writes after those of a backup whose clock was ahead."""
-
-    first: int
-    last: int
-    offset: int  # exceeds last - first, so that a repetition changes nothing
-
-    def shift_stamp(self, stamp: int) -> int:
-        return stamp + self.offset * (self.first <= stamp <= self.last)
-
-    def shift_chunk(self, chunk: Chunk) -> Chunk:
-        shifted = []
-        for data in chunk.stamps:
-            stamps = (runs := np.frombuffer(data, RUN).copy())["stamp"]
-            stamps[(self.first <= stamps) & (stamps <= self.last)] += self.offset
-            shifted.append(runs.tobytes())
-        return replace(chunk, stamps=shifted)
 
 
 def compute_next_stamp(previous_stamp: int, time_s: float) -> int:
@@ -148,21 +142,26 @@ def merge_newest(chunks: Sequence[Chunk]) -> Chunk:
     if len(chunks) == 1:
         return chunks[0]
     if are_consecutive(chunks):
-        count = max(len(chunk.stamps) for chunk in chunks)
-        stamps = [
+        list_count = max(len(chunk.stamps) for chunk in chunks)
+        runs = [
             b"".join(chunk.stamps[index % len(chunk.stamps)] for chunk in chunks)
-            for index in range(count)
+            for index in range(list_count)
         ]
-        return replace(merge_chunks(chunks), stamps=stamps)
+        return replace(merge_chunks(chunks), stamps=runs)
     blocks = [decode_chunk(chunk) for chunk in chunks]
     merged = StampedBlock(*unite_axes(blocks), {}, {})
-    for block in (each.align_cells(merged) for each in blocks):
+    column_by_id = dict(zip(merged.detector_ids, count()))
+    for block in blocks:  # each costs as much as its own cells, since there may be thousands
+        cells: Any = merged.timestamps.searchsorted(block.timestamps)
+        if block.detector_ids != merged.detector_ids:
+            cells = np.ix_(cells, [column_by_id[key] for key in block.detector_ids])
         for quantity, new_values in block.values.items():
-            old_values, old = merged.get_values(quantity), merged.get_stamps(quantity)
-            new = block.stamps[quantity]
+            values = merged.values[quantity] = merged.get_values(quantity)
+            stamps = merged.stamps[quantity] = merged.get_stamps(quantity)
+            old_values, old, new = values[cells], stamps[cells], block.stamps[quantity]
             post_bits = (old | new) & POST_BIT & (old_values == new_values)
-            merged.values[quantity] = np.where(new > old, new_values, old_values)
-            merged.stamps[quantity] = np.maximum(old, new) | post_bits
+            values[cells] = np.where(new > old, new_values, old_values)
+            stamps[cells] = np.maximum(old, new) | post_bits
     chunk = encode_chunk(merged, any(each.imported for each in chunks))
     return chunk or chunks[0]
 
@@ -181,8 +180,12 @@ def rename_detectors(chunk: Chunk, aliases: Mapping[str, str]) -> Chunk:
     return merge_newest(list(filter(None, renamed)) or [chunk])
 
 
+def list_stamps(chunk: Chunk) -> Stamps:
+    return np.frombuffer(b"".join(chunk.stamps), RUN)["stamp"]
+
+
 def find_newest_stamp(chunk: Chunk) -> int:
-    return int(np.frombuffer(b"".join(chunk.stamps), RUN)["stamp"].max())
+    return int(list_stamps(chunk).max())
 
 
 def has_tombstones(chunk: Chunk) -> bool:

@@ -20,7 +20,7 @@ from splitcast.site.replica.keys import Chain, decode_chain
 from splitcast.storage.deltas import PartsCoder
 from splitcast.transport.resolver import Resolver
 
-WIRE_VERSION = 3
+WIRE_VERSION = 4
 CONNECT_TIMEOUT_S = 2.0
 DELIVERY_TIMEOUT_S = 3.0  # a new connection recovers from an outage sooner than TCP's backoff
 KEEPALIVE_PERIOD_S = 1  # only the dialing end reconnects, and it may have nothing to write
