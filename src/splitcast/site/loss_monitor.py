@@ -130,10 +130,10 @@ class LossMonitor:
         self._marker_problem = None
         if error := marker.get_write_error():
             message = (
-                f"cannot write {marker.path}, so a rollback of state/ may go unnoticed: "
-                f"{error.strerror}"
+                f"cannot create or write {marker.path} ({error.strerror}), so a rollback of state/ "
+                "may go unnoticed"
             )
-            remedy = "make marker/ a directory that the site can write, on another disk than state/"
+            remedy = "make marker/ a writable directory, outside the volume of state/"
             self._marker_problem = Problem("marker_unwritable", "warning", message, remedy)
 
     def _add_loss(self, loss: Loss) -> None:
