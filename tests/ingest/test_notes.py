@@ -154,6 +154,7 @@ def test_refusal_quotes_the_note_and_shows_the_rows_and_the_options():
         ("time,id,flow / UTC,,veh/h / @ 08:00,a,360", {}),
         ("time,id,flow / Unit,,veh per hour / @T08:00Z,a,360", {}),
         (f"time,a (veh/h) / {START},360", {}),
+        ("date,id,08:00,08:15 / UTC,,veh/h,veh/h / @,a,360,", {}),
         ("time (UTC),a (flow) / @ 08:00,360", {"flow_unit": "veh/h"}),
         (WIDE, {**STATED, "flow_unit": "veh/h"}),
         (UNDATED, {**STATED, "flow_unit": "veh/h", "start": DAY}),

@@ -261,7 +261,7 @@ def _find_unit(layout: Layout, header: Header, quantity: Quantity) -> None:
     facts, indexes = layout.facts, layout.value_columns[quantity]
     names = [header.labels[index] for index in indexes]
     if facts.is_matrix:  # only a remark that is no part of the id can be a unit
-        pairs = zip(names, layout.column_ids or names, strict=True)
+        pairs = zip(names, layout.column_ids or [""] * len(names), strict=True)
         names = [
             name[len(labels.remove_brackets(name)) :] * (name not in key) for name, key in pairs
         ]
