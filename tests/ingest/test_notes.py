@@ -309,6 +309,14 @@ def test_descriptive_constant_column_needs_no_option(tmp_path, label, value):
     assert len(read_file(tmp_path / "counts.csv", create_rows(label, value))["flow"]) == 2
 
 
+def test_status_of_an_ignored_constant_column_rejects_no_row(tmp_path):
+    header = ["timestamp", "detector_id", "n1", "n1 status", "n2", "n2 status"]
+    path, rows = tmp_path / "counts.csv", [header, [START, "a", 5, "ok", 7, "bad"]]
+    with pytest.raises(UnstatedDefaultsError, match="--ignore-columns n2 "):
+        read_file(path, rows, flow_column="n1")
+    assert read_file(path, rows, flow_column="n1", ignore_columns="n2")["flow"] == {(0, "a"): 5}
+
+
 def test_column_that_varies_after_the_first_rows_is_not_constant(tmp_path):
     rows = [[START - 900 * index, "a", 9, int(index == 999)] for index in range(1000)]
     assert read_file(tmp_path / "counts.csv", [["time", "id", "flow", "qux"], *rows])["flow"]

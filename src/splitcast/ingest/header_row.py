@@ -154,6 +154,8 @@ def merge_label_row(header: Header) -> Header | None:
     ]
     if any(map(find_hints, [*texts, *header.rows[0][len(remarks) :]])):
         return None  # the row is a note
+    if not merged and _labels_one_of_several_columns(header, is_statement, times):
+        return None
     if not (merged or is_wide):  # the other cells may be translations or types
         pairs = zip(remarks, is_statement, strict=True)
         remarks = [cell if is_kept or re.search(r"[\d‰]", cell) else "" for cell, is_kept in pairs]
@@ -169,6 +171,15 @@ def merge_label_row(header: Header) -> Header | None:
     result = Header(cells, header.context, header.rows[1:], header.notes)
     result.labels = [label[:MAX_LABEL_LENGTH] for label in joined]
     return result
+
+
+def _labels_one_of_several_columns(
+    header: Header, is_statement: list[bool], times: list[int]
+) -> bool:
+    """All value columns of a wide or daily table have one unit, so such a row is a note."""
+    daily = find_time_of_day_columns(header, header.description.quantity or "flow")
+    indexes = set(daily.times if daily else id_columns.match_detector_columns(header)) - {*times}
+    return len(indexes) > 1 and sum(is_statement[index] for index in indexes) == 1
 
 
 def _is_zone_label(cell: str) -> bool:
