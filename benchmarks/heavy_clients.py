@@ -24,7 +24,6 @@ import click
 import numpy as np
 import psutil
 
-from benchmarks.load_generator.runner import Workload, generate_load
 from splitcast.cli.cluster import parse_cpu_list
 from tests.support.cluster import (
     create_region,
@@ -36,6 +35,7 @@ from tests.support.cluster import (
 )
 from verification.checks.timeline import load_timeline
 from verification.latency import build_histogram, summarize_histogram
+from verification.load_generator.runner import Workload, generate_load
 from verification.region import load_region
 
 DURATION_S = 15.0

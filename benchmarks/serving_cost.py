@@ -19,7 +19,6 @@ import click
 
 from benchmarks.load_generator.nginx_control import format_server, write_nginx_configuration
 from benchmarks.load_generator.options import add_workload_options
-from benchmarks.load_generator.runner import Workload, generate_load
 from benchmarks.reference_load.deployment import (
     create_region,
     create_run_directory,
@@ -28,6 +27,7 @@ from benchmarks.reference_load.deployment import (
 )
 from splitcast.cli.cluster import parse_cpu_list
 from verification.latency import build_histogram, summarize_histogram
+from verification.load_generator.runner import Workload, generate_load
 from verification.record import read_requests
 from verification.region import Region
 

@@ -16,7 +16,6 @@ from pathlib import Path
 
 import click
 
-from benchmarks.load_generator.runner import Workload, generate_load
 from verification.checks.responses import check_responses
 from verification.checks.timeline import load_timeline
 from verification.client import SiteClient
@@ -26,6 +25,7 @@ from verification.harness.deployment import request_forecast, wait_until
 from verification.harness.disk_scenarios import get_state_directory
 from verification.harness.supervisor import SupervisedProcesses
 from verification.host_faults import restart_sites
+from verification.load_generator.runner import Workload, generate_load
 from verification.record import Fault, append_events
 from verification.region import Site, load_region
 from verification.signals import list_descendants, set_site_limit, wait_for_exit

@@ -5,7 +5,7 @@ are merged by copying their files into one directory. All times are Unix times, 
 verification.clock.
 
     region.json           the Region, without tokens
-    requests-NAME-N.bin   one REQUEST_DTYPE row per forecast request (benchmarks.load_generator)
+    requests-NAME-N.bin   one REQUEST_DTYPE row per forecast request (see load_generator)
     status-NAME.jsonl     StatusPoll lines (verification.observer)
     steps-NAME.jsonl      StepPoll lines (verification.observer)
     writes-NAME.jsonl     ReadingWrite lines (verification.observer)
@@ -26,12 +26,12 @@ import numpy as np
 
 from verification.region import Region
 
-RECORD_VERSION = 1
-RECORDED_NEIGHBOR_COUNT = 28  # further neighbors are checked by the load generator only
+RECORD_VERSION = 2
+RECORDED_NEIGHBOR_COUNT = 32  # further neighbors are recorded as a count and their largest lag
 NEIGHBOR_UNUSED = -128
 MODES = ("local_only", "partial", "joint")
 
-# Mirrors RequestRecord in benchmarks/load_generator/record.hpp.
+# Mirrors RequestRecord in verification/load_generator/record.hpp.
 REQUEST_DTYPE = np.dtype(
     [
         ("scheduled_us", "<i8"),
@@ -46,6 +46,9 @@ REQUEST_DTYPE = np.dtype(
         ("mode", "u1"),  # index into MODES
         ("detector_count", "u1"),  # 0 for a whole-site request
         ("neighbor_lags", "i1", RECORDED_NEIGHBOR_COUNT),  # step - tag, in Site.neighbors order
+        ("further_neighbor_count", "<u2"),  # used neighbors that have no column in neighbor_lags
+        ("further_neighbor_lag", "i1"),  # the largest lag of those, if there is one
+        ("has_optional_detector", "?"),  # see SiteLoad.optional_detector
     ]
 )
 

@@ -1,1 +1,1 @@
-"""An open-loop HTTP load generator that checks and records every forecast response."""
+"""The command line of verification.load_generator, and nginx as its control."""

@@ -11,8 +11,8 @@ from pathlib import Path
 import click
 
 from benchmarks.load_generator.options import add_workload_options
-from benchmarks.load_generator.runner import Workload, generate_load
 from verification.latency import build_histogram, save_histogram, summarize_histogram
+from verification.load_generator.runner import Workload, generate_load
 from verification.record import read_requests
 from verification.region import load_region
 

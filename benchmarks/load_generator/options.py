@@ -2,7 +2,7 @@
 
 import click
 
-from benchmarks.load_generator.runner import Workload
+from verification.load_generator.runner import Workload
 
 WORKLOAD_OPTIONS = [
     ("--rate", "rate", "Requests per second."),
@@ -14,7 +14,7 @@ WORKLOAD_OPTIONS = [
     ("--burst", "burst_size", "Additional requests at the top of each minute."),
     ("--burst-window", "burst_window_s", "Seconds over which a burst is spread."),
     ("--timeout", "timeout_s", "Seconds until a request counts as failed."),
-    ("--processes", "process_count", "Generator processes."),
+    ("--processes", "process_count", "Generator processes; 0 selects them by the rate."),
     ("--seed", "seed", "Seed of the popularity ranking and the arrivals."),
 ]
 

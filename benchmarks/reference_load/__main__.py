@@ -13,7 +13,6 @@ from pathlib import Path
 import click
 
 from benchmarks.load_generator.options import add_workload_options
-from benchmarks.load_generator.runner import Workload, build_generator
 from benchmarks.reference_load.deployment import (
     create_region,
     create_run_directory,
@@ -24,6 +23,7 @@ from benchmarks.reference_load.deployment import (
 from benchmarks.reference_load.measurement import RECOVERY_S, SURGE_S, measure_region
 from benchmarks.reference_load.report import format_summary, format_table, meets_service_level
 from splitcast.cli.cluster import parse_cpu_list
+from verification.load_generator.runner import Workload, build_generator
 
 
 @click.command(help=__doc__, context_settings={"show_default": True})

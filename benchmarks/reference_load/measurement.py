@@ -13,7 +13,6 @@ import click
 import numpy as np
 import psutil
 
-from benchmarks.load_generator.runner import Workload, generate_load
 from benchmarks.reference_load.freshness import measure_freshness_s
 from benchmarks.reference_load.restart import (
     kill_sites,
@@ -24,6 +23,7 @@ from verification.checks.responses import check_responses
 from verification.checks.timeline import Timeline, load_timeline
 from verification.client import SiteClient
 from verification.latency import build_histogram, summarize_histogram
+from verification.load_generator.runner import Workload, generate_load
 from verification.record import NEIGHBOR_UNUSED, RECORDED_NEIGHBOR_COUNT, StatusPoll
 from verification.region import Region, Site
 from verification.signals import list_descendants

@@ -17,11 +17,11 @@ from pathlib import Path
 from unittest.mock import patch
 
 from benchmarks.client_load import send_reads
-from benchmarks.load_generator.runner import Workload, generate_load
 from splitcast.client import HEDGE_DELAY_S, _ConnectionPool
 from tests.support.cluster import create_region, reserve_ports, run_cluster
 from tests.support.replicas import list_replicas, wait_for_roles
 from verification.latency import build_histogram, summarize_histogram
+from verification.load_generator.runner import Workload, generate_load
 from verification.record import read_requests
 from verification.region import load_region
 

@@ -16,9 +16,9 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.load_generator.runner import Workload, generate_load
 from verification.harness.commands import SPLITCAST, start_process
 from verification.harness.deployment import request_forecast
+from verification.load_generator.runner import Workload, generate_load
 from verification.record import read_requests
 from verification.region import load_region, read_inventory
 

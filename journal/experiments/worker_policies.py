@@ -13,9 +13,9 @@ from pathlib import Path
 
 import psutil
 
-from benchmarks.load_generator.runner import Workload
 from benchmarks.reference_load.measurement import measure_region
 from splitcast.cli.cluster import parse_cpu_list
+from verification.load_generator.runner import Workload
 from verification.region import load_region
 
 KEYS = """p99_ms error_fraction slowest_site_update_fraction updates_per_s neighbor_use_fraction

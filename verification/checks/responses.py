@@ -51,6 +51,9 @@ def find_expired_tags(site: SiteTimeline, region: Region) -> np.ndarray:
     )
     clock_steps = (site.sent_at + offsets - CLOCK_TOLERANCE_S) // region.step_period_s
     largest_lags = site.responses["neighbor_lags"].max(axis=1)
+    has_further = site.responses["further_neighbor_count"] > 0
+    further_lags = np.where(has_further, site.responses["further_neighbor_lag"], NEIGHBOR_UNUSED)
+    largest_lags = np.maximum(largest_lags, further_lags)
     return (largest_lags != NEIGHBOR_UNUSED) & (clock_steps - steps + largest_lags > MAX_STALENESS)
 
 

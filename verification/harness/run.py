@@ -13,7 +13,6 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from benchmarks.load_generator.runner import RunningLoad, Workload, generate_load
 from verification import dirty_feed
 from verification.checker import check_record
 from verification.checks.faults import RECOVERY_WINDOW_S
@@ -31,6 +30,7 @@ from verification.harness.processes import KEY_LOG_FILE, SiteProcesses
 from verification.harness.scenarios import ALL_SCENARIOS
 from verification.harness.supervisor import SupervisedProcesses
 from verification.harness.volume import Volume
+from verification.load_generator.runner import RunningLoad, Workload, generate_load
 from verification.observer import observe_region
 from verification.record import Fault, read_events, write_region
 from verification.region import Region, list_replicas

@@ -12,11 +12,11 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.load_generator.runner import Workload, generate_load, get_site_weights
 from benchmarks.reference_load.deployment import create_region, run_splitcast, wait_until_joint
 from benchmarks.reference_load.measurement import read_busy_time_s
 from journal.experiments.burst.sitecustomize import INTERVAL_S, LEAD_S, get_variant
 from splitcast.cli.cluster import parse_cpu_list
+from verification.load_generator.runner import Workload, generate_load, get_site_weights
 from verification.record import read_requests
 
 

@@ -13,9 +13,9 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.load_generator.runner import Workload, generate_load
 from splitcast.cluster.api_client import send_request
 from tests.support.cluster import wait_until
+from verification.load_generator.runner import Workload, generate_load
 from verification.record import read_requests
 from verification.region import load_region
 

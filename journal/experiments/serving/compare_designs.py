@@ -19,8 +19,8 @@ from benchmarks.hot_site.measurements import (
     select_server,
 )
 from benchmarks.hot_site.servers import create_testbed
-from benchmarks.load_generator.runner import generate_load
 from tests.support.cluster import send_request
+from verification.load_generator.runner import generate_load
 
 MEASUREMENTS = ["capacity", "cpu", "accept", "overload", "memory"]
 

@@ -13,10 +13,10 @@ from dataclasses import replace
 from pathlib import Path
 from unittest.mock import patch
 
-from benchmarks.load_generator.runner import Workload
 from benchmarks.reference_load.deployment import run_splitcast, wait_until_joint
 from benchmarks.serving_cost import measure_serving, run_nginx_processes
 from splitcast.cli.cluster import parse_cpu_list
+from verification.load_generator.runner import Workload
 
 CELL = "{us_per_request} us, p99 {p99_ms} ms, {error_count} errors"
 cpus, (rate, duration_s, repeat_count) = parse_cpu_list(sys.argv[1]), map(int, sys.argv[2:5])

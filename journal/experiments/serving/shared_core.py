@@ -17,8 +17,8 @@ import psutil
 
 from benchmarks.hot_site.measurements import build_workload, select_server
 from benchmarks.hot_site.servers import create_testbed
-from benchmarks.load_generator.runner import generate_load
 from tests.support.cluster import COMMAND, send_request
+from verification.load_generator.runner import generate_load
 from verification.record import read_requests
 
 

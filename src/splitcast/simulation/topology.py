@@ -22,13 +22,7 @@ def generate_topology(
 ) -> Topology:
     """With `uneven`, add hubs and leaves, and vary the detector count from 1 upward."""
     generator = random.Random(seed)
-    column_count = math.ceil(math.sqrt(site_count))
-    centers = {}  # complex numbers: east + north * 1j, in meters
-    for index in range(site_count):
-        row, column = divmod(index, column_count)
-        site_id = f"s{index:0{max(3, len(str(site_count - 1)))}d}"
-        centers[site_id] = SITE_SPACING_M * complex(column + row % 2 / 2, row * math.sqrt(0.75))
-    neighbors = _connect_lattice(centers, column_count, generator)
+    centers, neighbors = generate_lattice(site_count, generator)
     detector_counts = dict.fromkeys(centers, detectors_per_site)
     if uneven:
         _add_hubs_and_leaves(centers, neighbors, generator)
@@ -37,13 +31,22 @@ def generate_topology(
             count = round(detectors_per_site * generator.lognormvariate(-0.4, 0.9))
             detector_counts[site_id] = min(max(count, 1), largest)
         detector_counts |= dict(zip(centers, (1, largest), strict=False))
-    return _build_roads(centers, neighbors, detector_counts)
+    return build_roads(centers, neighbors, detector_counts)
 
 
-def _connect_lattice(
-    centers: dict[str, complex], column_count: int, generator: random.Random
-) -> dict[str, set[str]]:
-    """Join adjacent sites, and a few second-nearest ones to make up for the lattice's border."""
+def generate_lattice(
+    site_count: int, generator: random.Random
+) -> tuple[dict[str, complex], dict[str, set[str]]]:
+    """Return each site's center, as east + north * 1j in meters, and its neighbors.
+
+    These are the adjacent sites, and a few second-nearest ones to make up for the border.
+    """
+    column_count = math.ceil(math.sqrt(site_count))
+    centers = {}
+    for index in range(site_count):
+        row, column = divmod(index, column_count)
+        site_id = f"s{index:0{max(3, len(str(site_count - 1)))}d}"
+        centers[site_id] = SITE_SPACING_M * complex(column + row % 2 / 2, row * math.sqrt(0.75))
     site_ids = list(centers)
     neighbors: dict[str, set[str]] = {site_id: set() for site_id in site_ids}
     for index, site_id in enumerate(site_ids):
@@ -53,7 +56,7 @@ def _connect_lattice(
             if abs(offset) < 1.1 or (is_second_nearest and generator.random() < 0.2):
                 neighbors[site_id].add(other_id)
                 neighbors[other_id].add(site_id)
-    return neighbors
+    return centers, neighbors
 
 
 def _add_hubs_and_leaves(
@@ -78,7 +81,7 @@ def _add_hubs_and_leaves(
                 neighbors[other_id].add(hub_id)
 
 
-def _build_roads(
+def build_roads(
     centers: dict[str, complex], neighbors: dict[str, set[str]], detector_counts: dict[str, int]
 ) -> Topology:
     """Deal each site's detectors to one outbound and one inbound carriageway per neighbor."""

@@ -3,7 +3,9 @@
 
 #include <algorithm>
 #include <cmath>
-#include <ctime>
+#include <chrono>
+#include <unordered_set>
+#include <utility>
 
 #include "json_reader.hpp"
 #include "plan.hpp"
@@ -40,10 +42,18 @@ class ForecastCheck {
   }
 
   static uint32_t read_timestamp(JsonReader& reader) {
-    std::tm time = {};
-    std::string text(reader.read_string());
-    if (!strptime(text.c_str(), "%Y-%m-%dT%H:%M:%SZ", &time)) throw JsonError();
-    return timegm(&time);
+    using namespace std::chrono;
+    constexpr std::string_view PATTERN = "0000-00-00T00:00:00Z";
+    std::string_view text = reader.read_string();
+    auto matches = [](char actual, char expected) {
+      return expected == '0' ? actual >= '0' && actual <= '9' : actual == expected;
+    };
+    if (!std::ranges::equal(text, PATTERN, matches)) throw JsonError();
+    auto read_pair = [&](size_t offset) { return 10 * (text[offset] - '0') + text[offset + 1] - '0'; };
+    year_month_day date = year(100 * read_pair(0) + read_pair(2)) / read_pair(5) / read_pair(8);
+    int hour = read_pair(11), minute = read_pair(14), second = read_pair(17);
+    if (!date.ok() || hour > 23 || minute > 59 || second > 59) throw JsonError();
+    return sys_seconds(sys_days(date)).time_since_epoch().count() + 3600 * hour + 60 * minute + second;
   }
 
   void flag_unless(bool condition, Defect defect) {
@@ -74,7 +84,7 @@ class ForecastCheck {
   void read_flags(JsonReader& reader) {
     reader.read_object([&](std::string_view flag) {
       if (flag != "no_readings") return reader.skip_value();
-      reader.read_array([&] { detectors_without_readings.emplace_back(reader.read_string()); });
+      reader.read_array([&] { detectors_without_readings.insert(reader.read_string()); });
     });
   }
 
@@ -87,33 +97,53 @@ class ForecastCheck {
     flag_unless(count == std::size(HORIZONS_MIN), MALFORMED);
   }
 
+  // The cost is proportional to the response, and not to the site.
   void read_forecasts(JsonReader& reader) {
-    std::vector<char> expected(site.detectors.size(), request.detector_count == 0);
-    for (size_t i = 0; i < request.detector_count; ++i) expected[request.detector_indexes[i]] = true;
-    size_t index = 0;  // manifest order is the usual case and needs no search
+    const bool is_whole_site = request.detector_count == 0;
+    std::vector<char> is_seen(is_whole_site ? site.detectors.size() : request.detector_count);
+    size_t next_index = 0;
     reader.read_object([&](std::string_view detector_id) {
-      if (index >= expected.size() || site.detectors[index] != detector_id)
-        index = find_index(site.detectors, detector_id);
-      if (index < expected.size() && expected[index]) expected[index++] = false;
-      else record.defects |= WRONG_DETECTORS;
-      size_t value_count = 0;
-      bool has_readings = !std::ranges::count(detectors_without_readings, detector_id);
-      reader.read_array([&] {
-        if (reader.accept_literal("null")) {
-          record.defects |= has_readings ? INVALID_VALUE : NO_READINGS;
-        } else {
-          double value = reader.read_number<double>();
-          flag_unless(std::isfinite(value) && value >= 0, INVALID_VALUE);
-        }
-        ++value_count;
-      });
-      flag_unless(value_count == std::size(HORIZONS_MIN), MALFORMED);
+      if (is_whole_site && !detector_id.empty() && detector_id == site.optional_detector) {
+        flag_unless(!std::exchange(record.has_optional_detector, true), WRONG_DETECTORS);
+        return read_values(reader, detector_id, Defect{});  // a new one has no readings at first
+      }
+      size_t index = is_whole_site ? site.detectors.find_index(detector_id, next_index)
+                                   : find_requested_index(detector_id);
+      flag_unless(index < is_seen.size() && !std::exchange(is_seen[index], true), WRONG_DETECTORS);
+      next_index = index + 1;
+      read_values(reader, detector_id, NO_READINGS);
     });
-    flag_unless(std::count(expected.begin(), expected.end(), true) == 0, WRONG_DETECTORS);
+    flag_unless(std::ranges::count(is_seen, false) == 0, WRONG_DETECTORS);
+  }
+
+  // Returns request.detector_count if `detector_id` was not requested.
+  size_t find_requested_index(std::string_view detector_id) const {
+    size_t index = 0;
+    while (index < request.detector_count &&
+           site.detectors[request.detector_indexes[index]] != detector_id)
+      ++index;
+    return index;
+  }
+
+  // `flagged_null_defect` applies to a null value of a detector with the flag no_readings.
+  void read_values(JsonReader& reader, std::string_view detector_id, Defect flagged_null_defect) {
+    size_t value_count = 0;
+    reader.read_array([&] {
+      if (reader.accept_literal("null")) {
+        bool is_flagged = detectors_without_readings.contains(detector_id);
+        record.defects |= is_flagged ? flagged_null_defect : INVALID_VALUE;
+      } else {
+        double value = reader.read_number<double>();
+        flag_unless(std::isfinite(value) && value >= 0, INVALID_VALUE);
+      }
+      ++value_count;
+    });
+    flag_unless(value_count == std::size(HORIZONS_MIN), MALFORMED);
   }
 
   void set_tag(std::string_view neighbor_id, int64_t tag) {
-    size_t index = find_index(site.neighbors, neighbor_id);
+    size_t index = site.neighbors.find_index(neighbor_id, next_neighbor_index);
+    next_neighbor_index = index + 1;
     if (index < tags.size() && tags[index] == UNLISTED) tags[index] = tag;
     else record.defects |= WRONG_NEIGHBORS;
   }
@@ -126,8 +156,10 @@ class ForecastCheck {
       ++used_count;
       int64_t lag = record.step - tags[index];
       flag_unless(std::abs(lag) <= MAX_STALENESS, STALE_NEIGHBOR);
-      if (index < RECORDED_NEIGHBOR_COUNT)
-        record.neighbor_lags[index] = std::clamp<int64_t>(lag, -127, 127);
+      int8_t recorded_lag = std::clamp<int64_t>(lag, -127, 127);
+      if (index < RECORDED_NEIGHBOR_COUNT) record.neighbor_lags[index] = recorded_lag;
+      else if (record.further_neighbor_count++ == 0 || recorded_lag > record.further_neighbor_lag)
+        record.further_neighbor_lag = recorded_lag;
     }
     bool uses_none = used_count == 0, uses_all = used_count == tags.size();
     flag_unless((record.mode == LOCAL_ONLY && uses_none) || (record.mode == JOINT && uses_all) ||
@@ -140,6 +172,7 @@ class ForecastCheck {
   const Request& request;
   RequestRecord& record;
   std::vector<int64_t> tags;
-  std::vector<std::string> detectors_without_readings;
+  size_t next_neighbor_index = 0;
+  std::unordered_set<std::string_view> detectors_without_readings;
   unsigned seen_fields = 0;
 };

@@ -1,5 +1,6 @@
 // One open-loop generator process: Poisson arrivals that never wait for a response.
-// Reads a Plan from standard input, writes request records, and prints its own load as JSON.
+// Reads a Plan from standard input, connects, and prints a line. Once standard input is closed, it
+// sends requests, writes their records, and prints its own load as JSON.
 
 #include <poll.h>
 #include <sys/prctl.h>
@@ -21,18 +22,31 @@ class Generator {
       clients.emplace_back(plan, index, epoll, writer);
       weights.push_back(plan.sites[index].weight);
     }
+    min_connection_counts.resize(clients.size());
     site_distribution = {weights.begin(), weights.end()};
   }
 
   // Waits until plan.start_at or, if that is 0, until the pools of all reachable sites are full.
   void open_connections() {
-    int64_t deadline_us = plan.start_at ? plan.start_at * 1e6 : get_time_us() + CONNECT_PHASE_US;
+    size_t pool_size = 0;
+    for (auto& site : plan.sites) pool_size = std::max(pool_size, site.connection_count);
+    int64_t timeout_us =
+        CONNECT_PHASE_US + pool_size * MAINTENANCE_PERIOD_US / SiteClient::MAX_CONCURRENT_CONNECTS;
+    int64_t deadline_us = plan.start_at ? plan.start_at * 1e6 : get_time_us() + timeout_us;
     while (!interrupted && get_time_us() < deadline_us &&
            (plan.start_at || std::ranges::any_of(clients, &SiteClient::is_connecting)))
       process_events(deadline_us);
   }
 
+  // All processes of a run start together, however long each took to connect.
+  void wait_for_closed_input() {
+    pollfd input = {STDIN_FILENO, 0, 0};
+    while (!interrupted && poll(&input, 1, 0) <= 0) process_events(get_time_us() + 1000);
+  }
+
   void send_requests() {
+    min_connection_counts.assign(clients.size(), SIZE_MAX);
+    for (size_t index = 0; index < clients.size(); ++index) sample_connection_count(index);
     const int64_t start_us = get_time_us(), end_us = start_us + plan.duration_s * 1e6;
     const std::clock_t start_cpu = std::clock();
     long request_count = 0, late_count = 0;
@@ -53,9 +67,13 @@ class Generator {
       }
       process_events(next_us);
     }
-    std::printf("{\"request_count\": %ld, \"late_count\": %ld, \"cpu_utilization\": %.4f}\n",
+    std::printf("{\"request_count\": %ld, \"late_count\": %ld, \"cpu_utilization\": %.4f",
                 request_count, late_count,
                 1e6 * (std::clock() - start_cpu) / CLOCKS_PER_SEC / (get_time_us() - start_us + 1));
+    std::printf(", \"min_connection_counts\": [");
+    for (size_t index = 0; index < clients.size(); ++index)
+      std::printf("%s%zu", index ? ", " : "", min_connection_counts[index]);
+    std::printf("]}\n");
   }
 
   void drain_requests() {
@@ -68,11 +86,16 @@ class Generator {
 
   bool draw_boolean(double probability) { return std::bernoulli_distribution(probability)(random); }
 
+  void sample_connection_count(size_t site_index) {
+    size_t& count = min_connection_counts[site_index];
+    count = std::min(count, clients[site_index].count_open_connections());
+  }
+
   void submit_request(int64_t scheduled_us) {
     size_t site_index = site_distribution(random);
     size_t detector_count = plan.sites[site_index].detectors.size();
     Request request = {.scheduled_us = scheduled_us};
-    if (draw_boolean(plan.subset_fraction)) {
+    if (draw_boolean(plan.sites[site_index].subset_fraction)) {
       size_t subset_size = 1 + random() % std::min(MAX_SUBSET_SIZE, detector_count);
       while (request.detector_count < subset_size) {
         uint32_t index = random() % detector_count, *chosen = request.detector_indexes;
@@ -86,21 +109,20 @@ class Generator {
   // Handles one batch of socket events, or sleeps until there is one, at most until deadline_us.
   void process_events(int64_t deadline_us) {
     epoll_event events[16];
-    int event_count = epoll_wait(epoll, events, std::size(events), 0);
+    int64_t sleep_us = std::min(deadline_us, next_maintenance_us) - get_time_us();
+    timespec timeout = {0, std::max<int64_t>(sleep_us, 0) * 1000};
+    int event_count = epoll_pwait2(epoll, events, std::size(events), &timeout, nullptr);
     for (int index = 0; index < event_count; ++index) {
       auto& connection = *static_cast<Connection*>(events[index].data.ptr);
       connection.client->handle_event(connection);
     }
     int64_t now_us = get_time_us();
     if (now_us >= next_maintenance_us) {  // one site at a time, which keeps each pause short
-      clients[maintenance_count++ % clients.size()].maintain_pool(now_us);
+      size_t site_index = maintenance_count++ % clients.size();
+      sample_connection_count(site_index);
+      clients[site_index].maintain_pool(now_us);
       next_maintenance_us = now_us + MAINTENANCE_PERIOD_US / clients.size();
     }
-    int64_t sleep_us = std::min(deadline_us, next_maintenance_us) - now_us;
-    if (event_count > 0 || sleep_us <= 0) return;
-    pollfd readable = {epoll, POLLIN, 0};
-    timespec timeout = {0, sleep_us * 1000};  // epoll_wait would round up to milliseconds
-    ppoll(&readable, 1, &timeout, nullptr);
   }
 
   const Plan& plan;
@@ -109,6 +131,7 @@ class Generator {
   std::deque<SiteClient> clients;
   std::mt19937_64 random;
   std::discrete_distribution<size_t> site_distribution;
+  std::vector<size_t> min_connection_counts;  // by site, since the first request
   int64_t next_maintenance_us = 0;
   size_t maintenance_count = 0;
 };
@@ -126,7 +149,8 @@ int main() {
   clock_offset_us = plan.clock_offset_us;
   Generator generator(plan);
   generator.open_connections();
-  std::cout << "started" << std::endl;
+  std::cout << "connected" << std::endl;
+  generator.wait_for_closed_input();
   generator.send_requests();
   generator.drain_requests();
 }

@@ -11,8 +11,8 @@ from urllib.parse import parse_qs, urlsplit
 import numpy as np
 import pytest
 
-from benchmarks.load_generator.runner import Workload, generate_load, get_site_weights
 from tests.support.compiler import requires_compiler
+from verification.load_generator.runner import Workload, generate_load, get_site_weights
 from verification.record import NEIGHBOR_UNUSED, Defect, Failure, read_requests
 from verification.region import Region, Replica, Site
 

@@ -74,6 +74,13 @@ class SiteClient {
     });
   }
 
+  // The connections that are established now, to all replicas.
+  size_t count_open_connections() const {
+    size_t count = 0;
+    for (const Pool& pool : pools) count += pool.idle.size() + pool.count_busy();
+    return count;
+  }
+
   // With `reconnects`, the request replaces an idle connection and its latency includes that.
   void submit_request(const Request& request, bool reconnects) {
     ++outstanding_count;
@@ -113,8 +120,10 @@ class SiteClient {
     dispatch_requests();
   }
 
+  static constexpr int MAX_CONCURRENT_CONNECTS = 16;
+
  private:
-  static constexpr int MAX_CONCURRENT_CONNECTS = 16, MAX_LOGGED_DEFECTS = 3;
+  static constexpr int MAX_LOGGED_DEFECTS = 3;
   static constexpr int64_t ATTEMPT_TIMEOUT_US = 250'000, AVOIDANCE_US = 250'000;
 
   // Returns the least busy pool that has an idle connection. Equally busy ones take turns.

@@ -6,6 +6,8 @@
 #include <istream>
 #include <stdexcept>
 #include <string>
+#include <string_view>
+#include <unordered_map>
 #include <vector>
 
 constexpr size_t MAX_SUBSET_SIZE = 5;
@@ -16,17 +18,45 @@ struct ReplicaPlan {
   bool uses_tls;
 };
 
+// A list of ids with a lookup in constant time.
+class IdList {
+ public:
+  IdList() = default;
+  IdList(const IdList&) = delete;  // the keys of `indexes` point into `ids`
+  IdList(IdList&&) = default;
+
+  void assign_ids(std::vector<std::string> new_ids) {
+    ids = std::move(new_ids);
+    for (size_t index = 0; index < ids.size(); ++index) indexes.emplace(ids[index], index);
+  }
+
+  size_t size() const { return ids.size(); }
+  const std::string& operator[](size_t index) const { return ids[index]; }
+
+  // Returns size() if `id` is absent. Responses usually keep the order, so that `hint` is right.
+  size_t find_index(std::string_view id, size_t hint) const {
+    if (hint < ids.size() && ids[hint] == id) return hint;
+    auto entry = indexes.find(id);
+    return entry == indexes.end() ? ids.size() : entry->second;
+  }
+
+ private:
+  std::vector<std::string> ids;
+  std::unordered_map<std::string_view, size_t> indexes;
+};
+
 struct SitePlan {
-  std::string site_id, token;
-  double weight;
+  std::string site_id, token, optional_detector;
+  double weight, subset_fraction;
   size_t connection_count;  // per replica
   std::vector<ReplicaPlan> replicas;
-  std::vector<std::string> neighbors, detectors, url_encoded_detectors;
+  IdList neighbors, detectors;
+  std::vector<std::string> url_encoded_detectors;
 };
 
 struct Plan {
   std::string record_path;
-  double rate, duration_s, start_at, timeout_s, subset_fraction, churn_fraction;
+  double rate, duration_s, start_at, timeout_s, churn_fraction;
   double burst_size, burst_window_s;
   int64_t clock_offset_us;
   uint64_t seed;
@@ -52,18 +82,19 @@ inline Plan read_plan(std::istream& input) {
   Plan plan;
   size_t site_count = 0;
   input >> std::quoted(plan.record_path) >> plan.rate >> plan.duration_s >> plan.start_at >>
-      plan.timeout_s >> plan.subset_fraction >> plan.churn_fraction >> plan.burst_size >>
+      plan.timeout_s >> plan.churn_fraction >> plan.burst_size >>
       plan.burst_window_s >> plan.clock_offset_us >> plan.seed >> site_count;
   plan.sites.resize(site_count);
   for (auto& site : plan.sites) {
     size_t replica_count = 0;
     input >> std::quoted(site.site_id) >> std::quoted(site.token) >> site.weight >>
-        site.connection_count >> replica_count;
+        site.subset_fraction >> std::quoted(site.optional_detector) >> site.connection_count >>
+        replica_count;
     site.replicas.resize(replica_count);
     for (auto& replica : site.replicas)
       input >> std::quoted(replica.address) >> replica.port >> replica.uses_tls;
-    site.neighbors = read_strings(input);
-    site.detectors = read_strings(input);
+    site.neighbors.assign_ids(read_strings(input));
+    site.detectors.assign_ids(read_strings(input));
     site.url_encoded_detectors = read_strings(input);
   }
   if (!input || plan.sites.empty()) throw std::runtime_error("invalid plan on standard input");

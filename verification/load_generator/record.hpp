@@ -11,7 +11,7 @@
 #include <thread>
 #include <vector>
 
-constexpr size_t RECORDED_NEIGHBOR_COUNT = 28;
+constexpr size_t RECORDED_NEIGHBOR_COUNT = 32;
 constexpr int8_t NEIGHBOR_UNUSED = -128;
 
 enum Failure : uint16_t { UNREACHABLE = 1, TIMEOUT, CONNECTION_CLOSED, INVALID_HTTP };
@@ -36,8 +36,11 @@ struct RequestRecord {
   uint16_t site_index, status, defects;
   uint8_t mode, detector_count;
   int8_t neighbor_lags[RECORDED_NEIGHBOR_COUNT];
+  uint16_t further_neighbor_count;
+  int8_t further_neighbor_lag;
+  bool has_optional_detector;
 };
-static_assert(sizeof(RequestRecord) == 64);
+static_assert(sizeof(RequestRecord) == 72);
 
 [[noreturn]] inline void exit_with_errno(const std::string& operation) {
   std::perror(operation.c_str());
