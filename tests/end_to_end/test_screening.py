@@ -80,7 +80,7 @@ def test_wrong_unit_is_masked_across_a_restart_until_the_operator_confirms_it(tm
         run_command("site", "remove-annotation", directory, added["id"])
         wait_for_flags(cluster, {})
 
-        for row in range(4):
+        for row in range(14):  # enough to rule out missing rows
             timestamp = end + 3 * row * INTERVAL_S
             cluster.post_readings("a", list_readings(timestamp, timestamp + INTERVAL_S, 2000))
         (directory / "annotations.toml").write_text("annotations = 1")
