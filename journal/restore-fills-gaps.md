@@ -31,3 +31,9 @@ tests/storage/test_restore_model.py restores one random history into another, wi
 - A concurrent post made an operation skip a reading, and a second post made its flow equal again. The speed stayed missing, with exit status 0.
   The second pass now reports any remaining gap.
 - Wrong guess: that a newer backup would list what an older one had filled and it had undone. The fill has an id of its own, so it does not. That is a limit.
+
+## Cost
+
+CPU seconds of `python benchmarks/stored_readings.py --detectors 50 --days 90`, one run each on a busy machine: a copy 2.1, filling every reading 10.8,
+and reporting every reading 22.4. A restore that finds nothing to do took 7.9, and 4.0 once chunks with equal layers were skipped. The first
+attempt at that compared the chunks' versions too, which an undo changes, and so skipped nothing in this benchmark.

@@ -76,13 +76,14 @@ def test_differing_readings_stay_until_their_file_is_imported(site, tmp_path, op
     ("minutes", "values"),
     [
         ([7], {"flow": 255}),
+        ([7], {"flow": 0, "speed": 80}),
         (range(0, 180, 15), {"flow": 60, "speed": 255 / 2}),
         (range(180), {"flow": 1, "speed": 120.1, "occupancy": 0.9}),
         ([300, 1740], {"occupancy": 1}),
     ],
 )
 def test_import_reads_the_differences_exactly(site, tmp_path, minutes, values):
-    """Such rows resemble an error code, a coarser period, a rate or percentages."""
+    """Such rows resemble an error code, a placeholder, a coarser period, a rate or percentages."""
     for is_saved in (True, False):
         with closing(ReadingStore(site / "state", 60)) as store:
             block = create_block(minutes, **(values if is_saved else dict.fromkeys(values, 0.5)))

@@ -181,7 +181,10 @@ def test_changed_member_fails_verification(backup_path, tmp_path):
 
 
 def test_restore_refuses_a_running_site_and_another_site(sites, site, backup_path):
-    with lock_site_directory(site), pytest.raises(StorageError, match="running site"):
+    with (
+        lock_site_directory(site),
+        pytest.raises(StorageError, match=r"running site.*--readings-only"),
+    ):
         restore_backup(backup_path, site)
     with pytest.raises(InputError, match="describes site 'south'"):
         restore_backup(backup_path, sites / "south")

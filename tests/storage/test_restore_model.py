@@ -236,7 +236,7 @@ def test_interrupted_restore_keeps_the_posts_between_its_operations(
         for quantity in QUANTITIES:
             after = get_cells(*editor.store.read_blocks(), quantity=quantity)
             assert get_cells(*blocks, quantity=quantity).items() <= after.items()
-        if generator.random() < 0.3:
+        if generator.random() < 0.3 and not operation.is_last:  # that one ends the change
             raise InputError("interrupted")
         return result
 

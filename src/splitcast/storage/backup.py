@@ -47,7 +47,7 @@ from splitcast.region.site_files import copy_cached_documents, lock_site_files
 from splitcast.storage.checkpoints import CheckpointStore, ReadingsMark
 from splitcast.storage.commit_marker import open_version_marker
 from splitcast.storage.environment import require_stores
-from splitcast.storage.lock import lock_site_directory
+from splitcast.storage.lock import is_site_running, lock_site_directory
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.salvage import Losses
 from splitcast.storage.store_restore import (
@@ -199,6 +199,11 @@ def restore_backup(
             "it. If all replicas are lost, restore into a new directory"
         )
     site_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    if is_site_running(site_directory):
+        raise StorageError(
+            f"site directory {site_directory} is locked by a running site; stop it, or pass "
+            "--readings-only"
+        )
     state_directory = site_directory / STATE_DIRECTORY
     staging_parent = state_directory if state_directory.is_dir() else site_directory  # same volume
     with (

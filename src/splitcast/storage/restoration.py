@@ -142,7 +142,11 @@ class Restoration:
     def _read_layers(self, source: ReadingStore, index: int) -> list[Layer]:
         with source.open_records() as records:
             layers = ChunkWrite(records, index, self._aliases).read_all_layers()
-        return [layer for layer in layers if not layer.is_undone]
+        return [  # a version says nothing about the content
+            replace(layer, content=replace(layer.content, version=0))
+            for layer in layers
+            if not layer.is_undone
+        ]
 
     def _plan_imports(
         self, fills: Iterable[_Fill], template: ImportReadings
