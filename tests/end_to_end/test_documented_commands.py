@@ -44,12 +44,14 @@ def run_example(name, options, site_directory, directory):
         options = re.sub(r"\d{4}(?=-)", str(next_year), options)
     if name == "delete":
         options += " --yes"
+    if name == "undo" and "--repeated" not in options:  # `check_health` may repeat its post
+        options += " --repeated undo"
     if "CHANGE_ID" in options:
         changes = run_command("site", "changes", site_directory, "--json").stdout
         options = options.replace("CHANGE_ID", re.search(r'"change_id": ?"(\w+)"', changes)[1])
     column = "Sum_Volume" if "Sum_Volume" in options else "flow"
-    for file_name, day in (("history.csv", 8), ("counts.csv", 9)):
-        rows = "".join(f"2024-01-0{day}T07:3{minute}:00Z,a0,60\n" for minute in range(5))
+    for file_name, day in (("history.csv", 8), ("counts.csv", 9), ("last_post.csv", 9)):
+        rows = "".join(f"2024-01-0{day}T07:3{minute}:00Z,a0,61\n" for minute in range(5))
         (directory / file_name).write_text(f"timestamp,detector_id,{column}\n{rows}")
     options, _, output_name = options.partition("> ")
     arguments = "site", name, site_directory, *shlex.split(options)
