@@ -2,7 +2,7 @@
 
 import io
 import re
-from collections.abc import Generator
+from collections.abc import Generator, Sequence
 from dataclasses import replace
 from itertools import islice
 from typing import IO
@@ -37,11 +37,15 @@ def read_csv(stream: IO[bytes], context: ReadContext) -> SampleSet:
         ) from error
 
 
-def read_text(text: IO[str], context: ReadContext, is_worksheet: bool = False) -> SampleSet:
+def read_text(
+    text: IO[str], context: ReadContext, is_worksheet: bool = False, outer_notes: Sequence[str] = ()
+) -> SampleSet:
+    """`outer_notes` are notes outside `text`, such as the rows of another worksheet."""
     head = _read_head(text, context.source, bool(context.description.no_header))
     table = replace(find_header(head, context), has_times=True)
     rows = list(islice(table.iterate_rows(), MAX_HEAD_LINE_COUNT))
-    header = Header(table.header, context, [cells for _, cells in rows], _split_title(table.title))
+    notes = [*_split_title(table.title), *outer_notes]
+    header = Header(table.header, context, [cells for _, cells in rows], notes)
     skipped_line_count, label_rows = table.header_line_number, []
     for line_number, cells in rows[:MAX_LABEL_ROW_COUNT]:
         if not (merged := merge_label_row(header)):

@@ -1,8 +1,8 @@
 """JSON readings, {"readings": [...]} or JSON Lines with an object per row, read as a long table."""
 
 import json
-from collections.abc import Generator
-from itertools import chain
+from collections.abc import Generator, Iterator
+from itertools import chain, islice
 from typing import IO, Any
 
 import numpy as np
@@ -10,16 +10,21 @@ import numpy as np
 from splitcast.errors import InputError
 from splitcast.ingest.cells import CellBatch, Column, encode_column
 from splitcast.ingest.columns import Header
+from splitcast.ingest.header_row import DATA_CELL_PATTERN
+from splitcast.ingest.hints import find_hints, find_key_hints
 from splitcast.ingest.layout import find_layout
 from splitcast.ingest.numbers import format_number
 from splitcast.ingest.sample_set import ReadContext, SampleSet
 from splitcast.ingest.size_limit import check_memory
 from splitcast.ingest.source import format_option
 from splitcast.ingest.table_reader import read_table
+from splitcast.region.table import normalize_column_name
 
 CELLS_PER_CONTAINER = 4
 BYTES_PER_OBJECT = 500  # its text, twice, and its dict
 MAX_KEY_COUNT = 100
+MAX_OUTER_VALUE_COUNT = 1000
+MAX_OUTER_TEXT_LENGTH = 200
 BATCH_ROW_COUNT = 5000
 HEAD_ROW_COUNT = 10
 MAX_REQUEST_LINE_COUNT = 200_000
@@ -31,8 +36,16 @@ def read_json(stream: IO[bytes], context: ReadContext) -> SampleSet:
     # A period, a unit or a zone next to "readings" applies to every row.
     outer = Header(list(document)[:MAX_KEY_COUNT], context)
     default_keys = [
-        outer.cells[key] for role in ("period", "unit", "zone") for key in outer.match_role(role)
+        outer.cells[index]
+        for role in ("period", "unit", "zone")
+        for index in outer.match_role(role)
+        if not isinstance(document[outer.cells[index]], dict | list)
     ]
+    unread = {
+        key: document[key]
+        for index, key in enumerate(outer.cells)
+        if key not in default_keys and index not in outer.ignored_indexes
+    }
     keys = list(dict.fromkeys(chain(chain.from_iterable(rows), default_keys)))
     if len(keys) > MAX_KEY_COUNT:
         raise InputError(f"{context.source} has more than {MAX_KEY_COUNT} different keys")
@@ -49,7 +62,7 @@ def read_json(stream: IO[bytes], context: ReadContext) -> SampleSet:
         return list(map(str if is_plain else _format_value, values))
 
     head = list(zip(*(list_cells(rows[:HEAD_ROW_COUNT], key) for key in keys), strict=True))
-    layout = find_layout(Header(keys, context, head))
+    layout = find_layout(Header(keys, context, head, list(_find_outer_notes(unread))))
     layout.facts.ignored_columns += [key for key in outer.cells if key not in default_keys]
     required = [keys[index] for index in layout.time.times + layout.id_columns]
 
@@ -78,6 +91,20 @@ def read_json(stream: IO[bytes], context: ReadContext) -> SampleSet:
             )
 
     return read_table(iterate_batches, layout, context, is_point_default=True)
+
+
+def _find_outer_notes(outer: dict[str, Any]) -> Iterator[str]:
+    """Yield "key: value", at any depth, where either resembles a time zone or a unit."""
+    pending: list[tuple[str, Any]] = list(outer.items())
+    for key, value in islice(pending, MAX_OUTER_VALUE_COUNT):  # breadth first, as `pending` grows
+        if isinstance(value, dict):
+            pending += islice(value.items(), MAX_KEY_COUNT)
+        elif isinstance(value, list):
+            pending += ((key, item) for item in value[:MAX_KEY_COUNT])
+        elif (text := _format_value(value)) and not DATA_CELL_PATTERN.fullmatch(text):
+            key, text = key[:MAX_OUTER_TEXT_LENGTH], text[:MAX_OUTER_TEXT_LENGTH]
+            if find_hints(text) or find_key_hints(normalize_column_name(key)):
+                yield f"{key}: {text}"
 
 
 def _load_document(stream: IO[bytes], context: ReadContext) -> dict[str, Any]:

@@ -7,13 +7,16 @@ import zipfile
 from collections import Counter
 from dataclasses import replace
 from datetime import date, datetime, time, timedelta
+from itertools import islice
 from typing import IO
 
 from python_calamine import CalamineError, CalamineSheet, CalamineWorkbook
 
 from splitcast.errors import InputError
+from splitcast.ingest.columns import QUANTITY_WORDS
 from splitcast.ingest.csv_format import MAX_HEAD_LINE_COUNT, read_text
 from splitcast.ingest.header_row import NUMBER_CELL_PATTERN
+from splitcast.ingest.hints import MAX_TEXT_LENGTH, find_hints
 from splitcast.ingest.numbers import format_number
 from splitcast.ingest.sample_set import ReadContext, SampleSet
 from splitcast.ingest.size_limit import check_memory
@@ -22,7 +25,7 @@ from splitcast.ingest.time_columns import DATE_CELL_PATTERN
 from splitcast.ingest.timestamps import format_clock
 from splitcast.ingest.validation import MAX_FRACTION_OUTLIER_SHARE
 from splitcast.ingest.workbook_styles import find_percent_formats
-from splitcast.region.table import find_decimal_marks
+from splitcast.region.table import find_decimal_marks, normalize_column_name
 
 BYTES_PER_XML_BYTE = 3
 HALF_SECOND = timedelta(seconds=0.5)
@@ -46,14 +49,17 @@ def read_workbook(stream: IO[bytes], context: ReadContext) -> SampleSet:
         with CalamineWorkbook.from_filelike(stream) as workbook:
             names, stated_name = workbook.sheet_names, context.description.sheet
             sample_sets, errors, row_shapes, first_columns = {}, {}, {}, {}
+            notes = {name: _read_notes(workbook, name, context) for name in names if len(names) > 1}
             for name in [name for name in names if stated_name in (None, name)]:
                 with tempfile.TemporaryFile("w+", encoding="utf-8", newline="") as text:
                     sheet = workbook.get_sheet_by_name(name, load_merged_cells=False)
                     first_columns[name] = sheet.start[1] if sheet.start else 0
                     sheet_context, row_shapes[name] = _write_sheet(sheet, text, context)
                     del sheet  # frees its cells before the text is parsed
+                    outer_notes = [name] if _is_note(name, context) else []
+                    outer_notes += (row for key in notes if key != name for row in notes[key])
                     try:
-                        sample_sets[name] = read_text(text, sheet_context, is_worksheet=True)
+                        sample_sets[name] = read_text(text, sheet_context, True, outer_notes)
                     except InputError as error:
                         errors[name] = error
     except (CalamineError, zipfile.BadZipFile) as error:
@@ -74,6 +80,24 @@ def read_workbook(stream: IO[bytes], context: ReadContext) -> SampleSet:
         raise errors[name]
     _apply_percent_formats(sample_sets[name], stream, name, first_columns[name])
     return sample_sets[name]
+
+
+def _read_notes(workbook: CalamineWorkbook, name: str, context: ReadContext) -> list[str]:
+    """Return the notes among the first rows of a worksheet, unless one of them may be a reading."""
+    sheet, notes = workbook.get_sheet_by_name(name, load_merged_cells=False), []
+    for row in islice(sheet.iter_rows() if sheet.height else (), MAX_HEAD_LINE_COUNT):
+        cells = list(filter(None, (_format_cell(cell, context) for cell in row)))
+        if _may_be_reading("".join(map(_classify_cell, cells)), set()):
+            return []
+        notes.append(", ".join(cells))
+    return [text for text in notes if _is_note(text, context)]
+
+
+def _is_note(text: str, context: ReadContext) -> bool:
+    """Return whether `text` resembles a zone or a unit, or names another quantity."""
+    words = normalize_column_name(text[:MAX_TEXT_LENGTH]).split("_")
+    quantities = {QUANTITY_WORDS.get(word.removesuffix("s")) for word in words}
+    return bool(find_hints(text) or quantities - {None, context.description.quantity or "flow"})
 
 
 def _apply_percent_formats(
