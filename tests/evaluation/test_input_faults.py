@@ -4,7 +4,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from splitcast.evaluation.backtest import load_inputs
+from splitcast.evaluation.backtest import generate_forecasts, load_inputs
 from splitcast.evaluation.baselines import predict_baselines
 from splitcast.evaluation.cases import Backtest, split_case
 from splitcast.evaluation.feeds import Feed
@@ -77,3 +77,22 @@ def test_command_reports_the_dead_slice(tmp_path):
     assert report["settings"]["case"] == "faulty"
     assert all(min(slices["dead"]) > 0 for slices in report["variants"].values())
     assert "dead" in report["gains"]["joint_vs_local"]
+
+
+@pytest.mark.parametrize("variant", ["trees", "shared_trees"])
+def test_trees_are_not_fitted_on_late_readings(tmp_path, variant):
+    pytest.importorskip("lightgbm")
+    backtest = create_backtest(tmp_path, day_count=3)
+    late = replace(backtest.dataset, delay_rows=dict.fromkeys(backtest.dataset.detector_ids, 2))
+    changed = late.target_values.copy()
+    changed[backtest.schedule.scored_rows.start - 2 :] *= 3
+    first_forecasts = [
+        {
+            site_id: forecasts.values[0].tolist()
+            for _, site_id, forecasts in generate_forecasts(
+                [replace(backtest, dataset=dataset)], [variant], core_count=1
+            )
+        }
+        for dataset in (late, replace(late, values={"flow": changed}))
+    ]
+    assert first_forecasts[0] == first_forecasts[1]

@@ -86,7 +86,7 @@ def run_trees(
 
 
 class TreeInputs:
-    """The dataset's `rows`, of which those before `fit_row` are fitted and the rest forecast."""
+    """The dataset's `rows`, fitted as they have arrived at `fit_row`, and forecast from there."""
 
     def __init__(
         self,
@@ -96,7 +96,8 @@ class TreeInputs:
         fit_row: int,
     ) -> None:
         self._origins = np.arange(fit_row, rows.stop) - rows.start
-        self._fit_row = fit_row = fit_row - rows.start
+        max_delay = max(own.delay_rows.values(), default=0)  # of any site's feed
+        self._fit_row = fit_row = max(fit_row - rows.start - max_delay, 1)
         links = own.links
         own, target = own.select_rows(rows.start, rows.stop), own.parameters.target
         self._series = Deviations(own, target, fit_row)
