@@ -15,12 +15,20 @@ from splitcast.ingest.datex_measurements import parse_site_measurements
 from splitcast.ingest.datex_site_table import SiteTable
 from splitcast.ingest.sample_set import ReadContext, SampleSet
 from splitcast.ingest.samples import ERROR_CODES, QUANTITIES, InputFacts, create_samples
-from splitcast.ingest.source import format_option
+from splitcast.ingest.source import format_option, split_list
 from splitcast.ingest.timestamps import TimeParser
-from splitcast.ingest.xml_elements import Record, check_period, iterate_records, parse_float
+from splitcast.ingest.xml_elements import (
+    Record,
+    check_period,
+    iterate_records,
+    join_text,
+    parse_float,
+)
 from splitcast.region.manifest import Quantity
 
 BATCH_RECORD_COUNT = 5000
+RECORD_TAGS = {"informationStatus", "siteMeasurements", "interval"}
+UNREAL_STATUSES = ("test", "technicalExercise", "securityExercise")
 UNITS: dict[Quantity, str] = {"flow": "veh/interval", "speed": "km/h", "occupancy": "fraction"}
 
 
@@ -56,9 +64,11 @@ def _iterate_records(
     context, parser = sample_set.context, sample_set.time_parser
     source, start = context.source, None
     error_codes = {*ERROR_CODES, *context.description.get_error_codes()}
-    for element in iterate_records(stream, {"siteMeasurements", "interval"}, context):
+    for element in iterate_records(stream, RECORD_TAGS, context):
         try:
-            if element.tag == "interval":
+            if element.tag == "informationStatus":
+                _check_information_status(join_text(element), context)
+            elif element.tag == "interval":
                 start = start or _parse_start(source, context.description.start, parser)
                 yield _parse_sumo_interval(element, start, error_codes)
             elif table:
@@ -70,6 +80,14 @@ def _iterate_records(
                 )
         except (ValueError, OverflowError) as error:
             yield Record(error=str(error))
+
+
+def _check_information_status(status: str, context: ReadContext) -> None:
+    if status in UNREAL_STATUSES and status not in split_list(context.description.valid_quality):
+        raise InputError(
+            f"{context.source} has the informationStatus {status}, so nothing was stored; if its "
+            f"readings are real, set {format_option('valid_quality', status)}"
+        )
 
 
 def _parse_start(source: str, text: str | None, parser: TimeParser) -> int:
