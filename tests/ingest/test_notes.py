@@ -286,7 +286,8 @@ def test_constant_column_refuses_a_file_until_it_is_named(tmp_path, label, value
     with pytest.raises(UnstatedDefaultsError, match="has only the value") as error:
         read_file(path, rows, ignore_notes=True)
     [names] = shlex.split(re.search(r"--ignore-columns (.*?) \(query", str(error.value))[1])
-    for options in ({"ignore_columns": names, "ignore_notes": True}, STATED):
+    stated = STATED | ({"source_interval": 900} if label == "kesto" else {})
+    for options in ({"ignore_columns": names, "ignore_notes": True}, stated):
         assert read_file(path, rows, **options)["flow"] == {(0, "a"): 360, (15, "a"): 360}
 
 
@@ -343,3 +344,23 @@ def test_other_column_of_a_single_row_refuses_no_request(cells):
 def test_unreadable_times_are_reported_before_notes():
     with pytest.raises(InputError, match="--date-order"):
         read_flows("Main Street / time,a / 03/04/2024 08:00,1")
+
+
+@pytest.mark.parametrize("label", ["unit", "flow_unit"])
+@pytest.mark.parametrize("value", ["Kfz pro Stunde", "x10", "hundreds", "PCU"])
+def test_unit_column_with_an_unknown_rate_or_scale_stores_nothing(label, value):
+    text = f"time,id,flow,{label} / @ 09:00,a,361,{value}"
+    assert "--flow-unit" in describe_refusal(text)
+    assert read_flows(text, flow_unit="veh/interval") == {(0, "a"): 361}
+
+
+@pytest.mark.parametrize("value", ["Unit 7", "RTU-12", "mph", "vehicles"])
+def test_unit_column_with_a_device_or_the_unit_of_another_quantity_refuses_nothing(value):
+    assert read_flows(f"time,id,flow,unit / @ 09:00,a,361,{value}") == {(0, "a"): 361}
+
+
+def test_constant_duration_refuses_an_input_until_its_period_is_stated():
+    text = "time,id,flow,kesto / @ 09:00,a,360,60"
+    assert "--source-interval" in describe_refusal(text, parameters=BERLIN, **STATED)
+    expected = {(minute, "a"): 90 for minute in range(0, 60, 15)}
+    assert read_flows(text, source_interval="3600", **STATED) == expected

@@ -66,7 +66,7 @@ def find_constant_columns(
         # A request may have so few rows that any column is constant by chance.
         is_exempt = header.context.max_cell_count or is_reading or _is_descriptive(name)
         if not is_exempt and cells.count(value) >= cells.count(""):
-            hints = set(HINT_PATTERNS)
+            hints.update(HINT_PATTERNS)
         if hints:
             columns[index] = ConstantColumn(label, value, hints)
     return columns

@@ -9,7 +9,7 @@ from typing import Literal
 
 from splitcast.ingest.time_zones import ABBREVIATION
 
-Hint = Literal["zone", "unit"]
+Hint = Literal["zone", "unit", "period"]  # only a column's name hints at a period
 
 ZONE_KEY = (
     r"time ?zones?|tz|zeitzone|tijdzone|tids?s?[zs]one?|aikavy\w+|fuseau(?: horaire)?"
@@ -65,7 +65,8 @@ HINT_PATTERNS: dict[Hint, re.Pattern[str]] = {
 }
 KEY_PATTERNS: dict[Hint, re.Pattern[str]] = {
     "zone": re.compile(ZONE_KEY),
-    "unit": re.compile(f"{UNIT_KEY}|{PERIOD_KEY}"),
+    "unit": re.compile(UNIT_KEY),
+    "period": re.compile(PERIOD_KEY),
 }
 NO_HINT_PATTERN = re.compile(r"(?i)(?:\bhttps?://|\bwww\.)[^\s,;]+|\bn/a\b|\band/or\b")
 WORD_GAP_PATTERN = re.compile(r"_|(?<=[a-z]{2})(?=[A-Z])")

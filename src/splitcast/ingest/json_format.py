@@ -103,7 +103,7 @@ def _find_outer_notes(outer: dict[str, Any]) -> Iterator[str]:
             pending += ((key, item) for item in value[:MAX_KEY_COUNT])
         elif (text := _format_value(value)) and not DATA_CELL_PATTERN.fullmatch(text):
             key, text = key[:MAX_OUTER_TEXT_LENGTH], text[:MAX_OUTER_TEXT_LENGTH]
-            if find_hints(text) or find_key_hints(normalize_column_name(key)):
+            if find_hints(text) or find_key_hints(normalize_column_name(key)) - {"period"}:
                 yield f"{key}: {text}"
 
 

@@ -6,6 +6,7 @@ from splitcast.errors import InputError
 from splitcast.history.time_grid import HOUR_S
 from splitcast.ingest.cells import quote_text
 from splitcast.ingest.evidence import Evidence
+from splitcast.ingest.hints import find_hints
 from splitcast.ingest.labels import StatedUnit, get_unit_seconds, is_unit, parse_unit
 from splitcast.ingest.sample_set import ReadContext
 from splitcast.ingest.samples import QUANTITIES, InputFacts
@@ -40,8 +41,11 @@ class UnitColumns:
                     self._adopt_unit(quantity, unit, text)
             if first_unit := self._first_units.get(key):
                 mismatches[quantity] = {text for text in texts if units.get(text) != first_unit}
-            else:
-                self._evidence.require_value(f"{quantity}_unit")
+                continue
+            self._evidence.require_value(f"{quantity}_unit")
+            if quantity == quantities[0] and quantity not in self._facts.units:
+                for text in filter(_is_unknown_unit, parts.values()):
+                    self._adopt_unit(quantity, StatedUnit(is_understood=False), text)
         return mismatches
 
     def remove_percent_signs(self, texts: list[str]) -> list[str]:
@@ -87,6 +91,12 @@ def _select_unit(text: str, quantity: Quantity) -> str:
         return " ".join(part for part in selected if part not in durations)
     is_ambiguous = any(get_unit_seconds(part.lower()) != HOUR_S for part in durations)
     return AMBIGUOUS_UNIT if is_ambiguous and quantity == "flow" else " ".join(selected)
+
+
+def _is_unknown_unit(text: str) -> bool:
+    """Return whether `text` resembles a unit, a rate or a scale. "Unit 7" is a device."""
+    has_hint = "unit" in find_hints(re.sub(r"(?i)unit", "", text))
+    return has_hint and not any(parse_unit(text, quantity).unit for quantity in QUANTITIES)
 
 
 def _find_subject(text: str, quantities: tuple[Quantity, ...]) -> Quantity | None:
