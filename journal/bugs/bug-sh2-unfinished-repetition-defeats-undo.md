@@ -1,6 +1,6 @@
 # SH2: an unfinished large repetition defeats an undo
 
-State: open, attempt failed
+State: fixed
 
 Found by the independent tester `last-store`, a model.
 
@@ -11,3 +11,6 @@ Found by the independent tester `last-store`, a model.
 - **Why it failed:** the first operations of a repetition equal those of a corrected file, whose values an undo must keep (SF7). Without a key,
   nothing shows whether the rest will come.
 - **Test:** `test_undo_removes_a_value_that_an_interrupted_post_has_repeated` in tests/storage/test_posts.py, which is expected to fail.
+
+**In 0.7.0.** The undo now asks: `test_undo_finds_a_value_that_an_interrupted_post_has_repeated`.
+That test replaces the expected failure. See [the design](../undo-by-request.md).

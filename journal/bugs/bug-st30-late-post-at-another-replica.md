@@ -1,6 +1,6 @@
 # ST30: a failed post can overwrite a correction at another replica
 
-State: open, no fix possible
+State: documented limit
 
 Found by the independent tester `known`, a model.
 
@@ -12,3 +12,6 @@ Found by the independent tester `known`, a model.
   arrival would cover a request that waits inside a server, but any skew would then discard a correction that follows a confirmed post.
 - **Test:** `test_delayed_post_without_a_key_keeps_a_correction_at_another_replica` in tests/api/test_readings_endpoint.py, which is
   expected to fail.
+
+**In 0.7.0.** The delayed post is a change of its own: `test_correction_that_a_delayed_post_at_another_replica_replaced_can_be_brought_back`.
+That test replaces the expected failure. See [the design](../undo-by-request.md).

@@ -1,6 +1,6 @@
 # SV34: six smaller faults
 
-State: partly fixed
+State: fixed
 
 Found by the independent tester `membership`, a model.
 
@@ -15,3 +15,6 @@ Found by the independent tester `membership`, a model.
 
 `overwritten` and `change_id` exist to tell a feed that it changed a stored value, and documented clients rely on that. No reply can say
 that and hide it. A wrong guess replaces the value and raises `readings_overwritten`, so there is one guess per reading.
+
+**In 0.7.0.** A write token's counts now say only whether a reading existed: `test_replies_to_a_write_token_do_not_depend_on_stored_values`.
+That test replaces the expected failure. See [the design](../undo-by-request.md).

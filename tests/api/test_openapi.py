@@ -4,6 +4,7 @@ import jsonschema
 import pytest
 
 from splitcast.errors import StorageError
+from splitcast.storage.operations import OperationResult
 from tests.support.api import OPERATOR_TOKEN, READ_TOKEN, WRITE_TOKEN, encode_post, encode_request
 
 CHECKED_PATHS = {"/v1/forecast", "/v1/readings", "/v1/status", "/metrics", "/healthz", "/readyz"}
@@ -56,6 +57,9 @@ def test_every_documented_response_occurs_and_matches_its_schema(api, document, 
     check_response(encode_post(b""))
     check_response(encode_post(b"", headers=["Content-Length: 99999999"]))
     check_response(encode_post(headers=["Content-Encoding: br"]))
+    with monkeypatch.context() as context:
+        context.setattr(api.backend, "store_post", lambda *_: OperationResult(is_conflict=True))
+        check_response(encode_post())
     api.backend.forecast, api.backend.storage_error = None, StorageError("disk full")
     for request in (encode_request(), encode_request("/readyz"), encode_post()):
         check_response(request)

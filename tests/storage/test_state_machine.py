@@ -206,6 +206,15 @@ def test_value_that_an_import_replaced_outlasts_repetitions(store):
     assert read_cells(store) == {(0, "a"): 10}
 
 
+def test_post_and_import_of_one_value_are_undone_together(store):
+    post_block(store, create_block([0], flow=10))
+    block = create_block([0], flow=77)
+    change_ids = post_block(store, block).change_id, import_block(store, block).change_id
+    post_block(store, block)
+    assert undo_with_repetitions(store, *change_ids) == 1
+    assert read_cells(store) == {(0, "a"): 10}
+
+
 def test_revising_feed_adds_no_layer_to_a_chunk_and_no_record_beyond_the_undo_period(store):
     for flow in range(200):
         post_block(store, create_block([0, 1], "ab", flow=[flow, 7]))

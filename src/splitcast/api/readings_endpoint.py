@@ -134,7 +134,7 @@ ENDPOINTS = [
             400: "The query or body is invalid",
             409: "Other rows were accepted under the same Idempotency-Key",
             413: "The body is too large",
-            415: "The body is compressed",
+            415: "The Content-Encoding is not gzip",
             503: "The disk is stalled or the queue is full; repeat the request",
             507: "The disk is full or failing; repeat the request",
         },

@@ -19,7 +19,16 @@ from splitcast.storage.layers import (
     merge_contents,
 )
 from splitcast.storage.selection import Masks, select_cells, select_layers
-from splitcast.storage.stamps import NO_STAMP, StampedBlock, decode_chunk, encode_chunk
+from splitcast.storage.stamps import (
+    NO_STAMP,
+    POST_BIT,
+    StampedBlock,
+    decode_chunk,
+    encode_chunk,
+    find_newest_stamp,
+    list_stamps,
+    merge_newest,
+)
 
 
 def select_covered_cells(
@@ -50,7 +59,7 @@ def select_covered_cells(
     if wholes := [layer for layer in covered if not layer.period_s]:
         # A whole value is compared with the parts as of its stamp, which a merge discards with it.
         parts = [layer for layer in (*older, *newer) if layer.period_s > 0]
-        covered += _select_cells_until(parts, decode_chunk(wholes[0].content), 0, interval_s)
+        covered += _select_cells_until(parts, decode_chunk(wholes[0].content), True, interval_s)
     return covered
 
 
@@ -65,7 +74,10 @@ def find_replaced_values(
     others = [item for item in layers if item.change_id not in change_ids and not item.is_undone]
     if not (own and others):
         return None
-    axes = mark_layers(own, interval_s)
+    oldest = min(list_stamps(item.content).min() for item in own)
+    if all(find_newest_stamp(item.content) <= oldest for item in others):
+        return None
+    axes = mark_layers(_merge_periods(own), interval_s)
 
     def compute_values(selected: list[Layer]) -> StampedBlock:
         return decode_chunk(compute_readings(selected, interval_s)).align_cells(axes)
@@ -74,13 +86,13 @@ def find_replaced_values(
     result = StampedBlock(axes.timestamps, axes.detector_ids, dict(current.values), current.stamps)
     while own:
         limits = _find_newest_stamps(own, axes, interval_s)
-        others = _select_cells_until(others, limits, 0, interval_s)
+        others = _select_cells_until(others, limits, True, interval_s)
         before, after = compute_values(others), compute_values(others + own)
         for key in result.values.keys() & before.values.keys():
             is_repeated = result.values[key] == after.get_values(key)
             is_repeated &= ~np.isnan(before.values[key])  # an added reading replaced nothing
             result.values[key] = np.where(is_repeated, before.values[key], result.values[key])
-        own = _select_cells_until(own, limits, -1, interval_s)
+        own = _select_cells_until(own, limits, False, interval_s)
     masks = {key: np.abs(result.values[key] - each) > 0 for key, each in current.values.items()}
     return encode_chunk(result.select_cells(masks))
 
@@ -90,7 +102,7 @@ def _find_newest_stamps(
 ) -> StampedBlock:
     """Return, on `axes`, the newest stamp among each interval's whole values and parts."""
     result = StampedBlock(axes.timestamps, axes.detector_ids, {}, {})
-    for layer in layers:
+    for layer in _merge_periods(layers):
         for block in align_parts(layer, axes, interval_s):
             for key, stamps in block.stamps.items():
                 result.values[key] = result.get_values(key)
@@ -98,17 +110,26 @@ def _find_newest_stamps(
     return result
 
 
+def _merge_periods(layers: Sequence[Layer]) -> list[Layer]:
+    """Return one layer per period, so that thousands are not each aligned to a whole chunk."""
+    return [
+        Layer("", merge_newest([x.content for x in layers if x.period_s == key]), period_s=key)
+        for key in sorted({layer.period_s for layer in layers})
+    ]
+
+
 def _select_cells_until(
-    layers: Sequence[Layer], limits: StampedBlock, offset: int, interval_s: int
+    layers: Sequence[Layer], limits: StampedBlock, is_inclusive: bool, interval_s: int
 ) -> list[Layer]:
-    """Keep the stamps up to limit + `offset`. A cell without a limit has that of its reading."""
+    """Keep the stamps up to `limits`. A cell without a limit has that of its reading."""
 
     def compute_masks(block: StampedBlock, _: int) -> Masks:
         aligned, masks = limits.align_cells(block, interval_s), {}
         newest = aligned.compute_newest_stamps()
         for key, stamps in block.stamps.items():
             limit = aligned.get_stamps(key)
-            masks[key] = stamps <= np.where(limit == NO_STAMP, newest, limit) + offset
+            limit = np.where(limit == NO_STAMP, newest, limit) | POST_BIT  # a merge may set it
+            masks[key] = stamps <= limit if is_inclusive else stamps | POST_BIT < limit
         return masks
 
     return select_layers(layers, compute_masks)

@@ -7,8 +7,8 @@ be merged in any order and repeatedly.
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from functools import reduce
-from itertools import compress, count, cycle
+from functools import lru_cache, reduce
+from itertools import compress, cycle
 from typing import Any
 
 import numpy as np
@@ -80,7 +80,7 @@ class StampedBlock(ReadingBlock):
         if not self.values:
             return StampedBlock(target.timestamps, detector_ids, {}, {})
         rows = np.minimum(self.timestamps.searchsorted(times), len(self.timestamps) - 1)
-        column_by_id = {key: column for column, key in enumerate(self.detector_ids)}
+        column_by_id = _index_columns(self.detector_ids)
         columns = np.array([column_by_id.get(key, -1) for key in detector_ids], np.intp)
         is_present = (self.timestamps[rows] == times)[:, None] & (columns >= 0)
         gathered = StampedBlock(
@@ -150,7 +150,7 @@ def merge_newest(chunks: Sequence[Chunk]) -> Chunk:
         return replace(merge_chunks(chunks), stamps=runs)
     blocks = [decode_chunk(chunk) for chunk in chunks]
     merged = StampedBlock(*unite_axes(blocks), {}, {})
-    column_by_id = dict(zip(merged.detector_ids, count()))
+    column_by_id = _index_columns(merged.detector_ids)
     for block in blocks:  # each costs as much as its own cells, since there may be thousands
         cells: Any = merged.timestamps.searchsorted(block.timestamps)
         if block.detector_ids != merged.detector_ids:
@@ -199,6 +199,11 @@ def remove_tombstones(chunk: Chunk) -> Chunk | None:
     block = decode_chunk(chunk)
     masks = {quantity: np.isfinite(values) for quantity, values in block.values.items()}
     return encode_chunk(block.select_cells(masks), chunk.imported)
+
+
+@lru_cache(maxsize=2)
+def _index_columns(detector_ids: tuple[str, ...]) -> dict[str, int]:
+    return {key: column for column, key in enumerate(detector_ids)}
 
 
 def _encode_runs(stamps: Stamps) -> bytes:
