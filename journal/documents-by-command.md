@@ -30,7 +30,8 @@ skip replicated sites. Its first line says that it is overwritten. A card withou
 | **The log positions of the document's items and deletions; without a log, the file's inode and change time** | Chosen |
 
 The log forgets all but 2,000 deletions, which would bring an old version back, so the version includes the oldest remembered one from then on.
-`tests/site/test_documents.py` runs random prints, revocations and applications against a model, with that limit at 2.
+`tests/site/test_documents.py` runs random prints, revocations and applications against a model. It fails with a digest of the
+content as the version. It did not notice a missing oldest deletion, which got a test of its own.
 
 ## Upgrade
 

@@ -6,9 +6,11 @@ from pathlib import Path
 
 import pytest
 
+from splitcast.cluster import diagnosis
 from splitcast.region import files
 from splitcast.region.documents import DOCUMENT_NAMES
-from splitcast.region.site_configuration import read_settings
+from splitcast.region.site_configuration import load_site_configuration, read_settings
+from splitcast.replication.configuration import Configuration, Item
 from splitcast.site.replica import document_cache, migration
 from splitcast.site.replica.document_cache import list_ignored_files, read_cached_values
 from splitcast.site.replica.migration import upgrade_directory
@@ -85,3 +87,26 @@ def test_lost_cache_is_written_from_the_log(tmp_path):
     upgrade_directory(directory)
     assert read_settings(directory).read_tokens
     assert read_cached_values(directory).keys() >= {key for key in values if "setting/" not in key}
+
+
+def test_doctor_reports_an_edit_that_was_kept(tmp_path):
+    extract_fixture("0.6.0-region", tmp_path)
+    path = tmp_path / "r1/site.toml"
+    path.write_text(EDITS["site.toml"](path.read_text()))
+    upgrade_directory(path.parent)
+    findings = diagnosis._check_edited_files(load_site_configuration(path.parent))
+    assert [finding.cause for finding in findings] == ["replica_change_rejected"]
+
+
+def test_file_that_only_one_replica_of_0_4_0_has_is_proposed_unless_it_conflicts(tmp_path):
+    extract_fixture("0.4.0-replicated", tmp_path)
+    (tmp_path / "r2/sources.toml").write_bytes(content := b"[sources.loops]\n")
+    upgrade_directory(directory := tmp_path / "r2")
+    revocation, addition = migration.read_queued_edits(directory)
+    assert addition.plan_edits(Configuration()) == {"file/sources.toml": content}
+    for value in (None, b"[sources]\n"):
+        assert not addition.plan_edits(
+            Configuration(items={"file/sources.toml": Item(value, (1, 1))})
+        )
+    migration.finish_queued_edits(directory, revocation.after)
+    assert read_rejected_files(directory) == {"sources.toml": content.decode()}

@@ -13,11 +13,13 @@ import pytest
 from msgspec.structs import replace
 
 from splitcast.cluster.replica_directory import convert_site
+from splitcast.region.files import replace_file
 from splitcast.region.replica_settings import (
     ReplicaSettings,
     read_replica_settings,
     write_replica_settings,
 )
+from splitcast.site.replica.keys import read_registry
 from tests.support.cluster import (
     get_json,
     reserve_ports,
@@ -231,6 +233,11 @@ def test_replicas_are_removed_down_to_one_and_know_it(site, tmp_path):
     assert post_reading(last, TIMESTAMP, 1).status == 200
     arguments = tmp_path / "new", "--host", "127.0.0.1", "--base-port", reserve_ports(3)
     assert "Added r4" in run_command("replica", "add", last.directory, *arguments).stdout
+    registry_path = Path(last.directory, ".shared/replica-keys.json")
+    wait_until(lambda: get_name(trainer) in read_registry(registry_path.parent).removed_names)
+    replace_file(Path(trainer.directory, ".shared", registry_path.name), registry_path.read_bytes())
+    site.start_replicas(trainer)  # its own commands still reach it
+    wait_for_problem(trainer, "replica_removed", trainer)
 
 
 def test_commands_work_at_a_site_whose_advertised_host_does_not_reach_it(tmp_path):

@@ -79,8 +79,7 @@ def test_every_unedited_document_changes_nothing(directories):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_copy_applies_only_to_the_state_from_which_it_was_printed(directories, seed, monkeypatch):
-    monkeypatch.setattr(configuration_module, "MAX_DELETED_ITEM_COUNT", 2 + 100 * seed)
+def test_copy_applies_only_to_the_state_from_which_it_was_printed(directories, seed):
     generator, tokens = random.Random(seed), set(read_settings(directories[0]).read_tokens)
     copies, change_count, outcomes = [], 0, set()
     for number in range(50):
@@ -105,6 +104,17 @@ def test_copy_applies_only_to_the_state_from_which_it_was_printed(directories, s
                     apply_text(directory, text)
         assert all(set(read_settings(each).read_tokens) == tokens for each in directories)
     assert outcomes == {False, True}
+
+
+def test_copy_stays_outdated_after_the_log_has_forgotten_the_revocation(site, monkeypatch):
+    monkeypatch.setattr(configuration_module, "MAX_DELETED_ITEM_COUNT", 2)
+    directory, tokens = site.directories[0], read_settings(site.directories[0]).read_tokens
+    apply_text(directory, text := add_token(print_document(directory), "n" * 16))
+    change_settings(directory, read_tokens=tokens)
+    for annotations in (ANNOTATION.format("x") + ANNOTATION.format("y"), ""):
+        apply_text(directory, annotations, overwrite=True, name="annotations.toml")
+    with pytest.raises(InputError, match="has changed since"):
+        apply_text(directory, text)
 
 
 def test_generated_file_needs_overwrite_and_then_revokes(directories):

@@ -186,7 +186,7 @@ def join_region(directory: Path, manifest_path: Path, approve: tuple[str, ...], 
         click.echo(
             f"Note: speed_unit is {manifest.parameters.speed_unit} in the manifest, and was "
             f"{joined_unit} here. After the join this site uses {speed_unit}; if its stored speeds "
-            f"have another unit, set that in {directory / MANIFEST_FILE}.",
+            f"have another unit, set that in its {MANIFEST_FILE}, as with `splitcast site apply`.",
             err=True,
         )
     click.echo(f"Recipients of embeddings and gradients:{'' if recipients else ' none'}")

@@ -11,13 +11,14 @@ from pathlib import Path
 from msgspec import Struct, msgpack
 
 from splitcast.errors import StorageError
+from splitcast.region.documents import CACHE_DIRECTORY
 from splitcast.region.replica_settings import ReplicaSettings, read_replica_settings
 from splitcast.region.site_configuration import read_settings
 from splitcast.replication.configuration import Change, Configuration
 from splitcast.replication.messages import Group, MemberChange
 from splitcast.replication.status import ReplicationStatus
 from splitcast.site.replica.commands import Barrier, ChangeReadings, RecordLoss
-from splitcast.site.replica.keys import create_tls_context, read_known_keys
+from splitcast.site.replica.keys import Chain, create_tls_context, read_own_chain, read_registry
 from splitcast.site.replica.link import (
     CONNECT_TIMEOUT_S,
     LINK_ERRORS,
@@ -75,17 +76,20 @@ class ReplicaUnreachableError(StorageError):
 def send_request(directory: Path, replica: ReplicaSettings, request: Request) -> Reply:
     """Ask `replica`, with the key in `directory`."""
     context = create_tls_context(directory, ssl.PROTOCOL_TLS_CLIENT)
-    registry = read_known_keys(directory)
+    registry, own_chain = read_registry(directory / CACHE_DIRECTORY), read_own_chain(directory)
     subject = f"replica {replica.name} at {replica.host}, port {replica.port}"
     hosts = [replica.host]
     if replica == read_replica_settings(directory):  # behind NAT, its own host may not reach it
         listen_host = read_settings(directory).peer_host
         hosts.append(LOOPBACK_HOSTS.get(listen_host, listen_host))
 
+    def find_refusal(chain: Chain, name: str) -> str | None:
+        return None if chain == own_chain else registry.find_refusal(chain, name)
+
     async def exchange_messages() -> Reply:
         try:
             greeting = Greeting("request", replica, replica.name)
-            link = await open_link(context, hosts, replica.port, greeting, registry.find_refusal)
+            link = await open_link(context, hosts, replica.port, greeting, find_refusal)
         except LINK_ERRORS as error:
             raise ReplicaUnreachableError(f"{subject} does not answer: {error!r}") from error
         try:

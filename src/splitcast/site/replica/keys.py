@@ -19,7 +19,6 @@ from msgspec import MsgspecError, Struct, json, msgpack
 
 from splitcast.errors import InputError
 from splitcast.region.certificates import NOT_AFTER, NOT_BEFORE
-from splitcast.region.documents import CACHE_DIRECTORY
 from splitcast.region.files import PRIVATE_MODE, lock_file, replace_file
 from splitcast.region.replica_settings import (
     REGISTRY_FILE,
@@ -155,13 +154,6 @@ def decode_chain(certificate_der: bytes) -> Chain:
     except (ValueError, IndexError, MsgspecError, x509.ExtensionNotFound):
         return []
     return chain if is_own else []
-
-
-def read_known_keys(directory: Path) -> Registry:
-    """A replica always accepts its own key, with which the commands in its directory connect."""
-    own = read_own_chain(directory)[-1]
-    known = read_registry(directory / CACHE_DIRECTORY)
-    return Registry({own.name: own.public_key}).merge_registry(known) if known.keys else known
 
 
 def create_tls_context(directory: Path, protocol: int) -> ssl.SSLContext:

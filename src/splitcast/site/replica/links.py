@@ -14,6 +14,7 @@ from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 
+from splitcast.region.documents import CACHE_DIRECTORY
 from splitcast.region.replica_settings import ReplicaSettings
 from splitcast.replication.configuration import Configuration
 from splitcast.replication.log import Log
@@ -58,7 +59,7 @@ class ReplicaLinks:
         self.refusing_names: set[str] = set()  # whose machines run, but do not listen
         self.key_refusal: tuple[float, str] | None = None  # the time and cause of the last one
         self._settings, self._log = settings, log
-        self._registry = keys.read_known_keys(directory)
+        self._registry = keys.read_registry(directory / CACHE_DIRECTORY)
         self._members: dict[str, Member] = {}  # including former ones
         self._client_context = keys.create_tls_context(directory, ssl.PROTOCOL_TLS_CLIENT)
         self._server_context = keys.create_tls_context(directory, ssl.PROTOCOL_TLS_SERVER)
@@ -105,6 +106,8 @@ class ReplicaLinks:
 
     def find_service_refusal(self, link: Link) -> str | None:
         """Return why the other end may not send commands or get a snapshot."""
+        if link.peer_chain[-1:] == [self.own_key]:  # a command in this directory, even if removed
+            return None
         name = link.peer_chain[-1].name if link.peer_chain else ""
         return self._build_registry().find_refusal(link.peer_chain, name)
 
