@@ -13,6 +13,7 @@ from types import SimpleNamespace
 
 import psutil
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from splitcast.region.certificates import generate_peer_identity
@@ -23,8 +24,10 @@ from splitcast.region.replica_settings import read_replica_settings
 from splitcast.region.site_configuration import read_settings
 from splitcast.site import fencing
 from splitcast.site.replica.editing import edit_settings, edit_site
+from splitcast.storage.checksums import add_checksum
 from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
+from splitcast.storage.records import Metadata
 from splitcast.storage.replica_log import read_log
 from tests.support.cluster import (
     create_two_site_region,
@@ -526,6 +529,11 @@ def test_rotated_token_reads_no_status_at_a_replica_without_a_majority(site):
 def test_site_that_runs_an_earlier_release_gets_no_replica(tmp_path):
     directory = create_two_site_region(tmp_path) / "sites/a"
     options = "--host", "127.0.0.1", "--base-port", reserve_ports(4)
+    with (
+        closing(ReadingStore(directory / "state", 60)) as store,
+        store.open_records(False) as records,
+    ):
+        records.transaction.put(b"m", add_checksum(msgpack.encode(Metadata(3, 60, version=0))))
     with lock_site_directory(directory):
         result = run_command("replica", "add", directory, tmp_path / "r2", *options, check=False)
     assert read_replica_settings(directory) is None
