@@ -40,6 +40,25 @@ snapshots and restores. The file's version is 7; earlier ones get an envelope fr
 **Special cases that stay.** The rule for a site's tenfold occupancies overlaps with the envelope, but works from the third day instead of the
 eighth. The rules that end a wrong unit of speeds decide what is masked, which the envelope does not. So none was deleted.
 
+## Results
+
+`benchmarks.dirty_feed --seed 53 --days 4`, its `disruptions --seed 53` and its `envelope` ran on the contiguous topologies. Each cell has 0.6.0, then this change.
+
+| | PEMS04 | AMSTERDAM | LUZERN |
+|---|---|---|---|
+| MAE of clean flows, screened | 17.1723, 17.1723 | 2.9080, 2.9080 | 8.5838, 8.5835 |
+| Interval score of normal days, flow | 70.2, 71.4 | 15.5, 15.5 | 40.5, 40.7 |
+| Width of the interval of clean flows | 53.32, 54.66 | 21.52, 21.52 | 23.26, 23.26 |
+| Clean hours that are `undecided` | 0.00%, 0.61% | 0.00%, 0.09% | 0.06%, 0.19% |
+| Hours of tripled flows that are flagged | 1.0%, 99.3% | 0.2%, 99.8% | 0.1%, 99.0% |
+| Failed checks | 0, 0 | 1, 0 | 4, 4 |
+
+So no error rose, but PEMS04's flagged clean detectors cost 1.7% of its interval score. Rounding first changed the interval scores of
+disruptions by -3% to +11%, and raised their coverage. The lower side is the weak one: it needs 24 hours of readings, which take several days in AMSTERDAM.
+
+At 20,000 detectors with speeds, on a busy machine, a row took 13 to 15 ms of CPU instead of 8.5 to 9, and loading 8 days 13.5 s instead of 11, in 3 alternating runs.
+The snapshot grows by 320 bytes per detector and day of the window.
+
 ## Rounding followed readings first (FC32)
 
 The level was rounded after averaging, which left steps of about one reading near 0. Now each reading is rounded, on the grid of a

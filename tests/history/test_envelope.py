@@ -114,6 +114,15 @@ def test_confirmed_level_renews_the_envelope(factor):
     assert road.get_flags() == {"undecided": ["d3"]}
 
 
+def test_level_that_began_before_the_window_can_be_confirmed():
+    road = Road(300, history_days=3)
+    road.feed(20 * DAY_S, columns=[3], factor=2.2)
+    annotation, _ = plan_annotation(AnnotationRequest(kind="confirmed_level"), road.history)
+    road.history.set_annotations([annotation])
+    road.feed(10 * DAY_S, columns=[3], factor=2.2)
+    assert (annotation.detectors, road.get_flags()) == (("d3",), {})
+
+
 def test_confirmation_after_a_corrected_unit_accepts_no_masked_reading():
     road = Road(300)
     road.feed(6 * HOUR_S, factor=12)
