@@ -6,7 +6,7 @@ from pathlib import Path
 
 import click
 
-from benchmarks.reference_load.measurement import list_processes, sample_site, summarize_samples
+from benchmarks.reference_load.sampling import measure_pss_mb, sample_sites, summarize_samples
 from verification.region import load_region
 
 
@@ -15,16 +15,14 @@ from verification.region import load_region
 @click.option("--duration", "duration_s", default=60.0, show_default=True)
 def main(directory, duration_s) -> None:
     region = load_region(directory)
-    processes = [list_processes(site) for site in region.sites]
-    before = list(map(sample_site, region.sites, processes))
+    before = sample_sites(region)
     time.sleep(duration_s)
-    figures = summarize_samples(region, before, list(map(sample_site, region.sites, processes)))
+    figures = summarize_samples(region, before, sample_sites(region))
     site_count = len(region.sites)
-    pss = sum(process.memory_full_info().pss for group in processes for process in group)
     figures |= {
         "site_count": site_count,
         "mean_degree": sum(len(site.neighbors) for site in region.sites) / site_count,
-        "mean_pss_mb": pss / site_count / 1e6,
+        "mean_pss_mb": sum(map(measure_pss_mb, region.sites)) / site_count,
     }
     print(json.dumps(figures))
 

@@ -11,7 +11,7 @@ from pathlib import Path
 import click
 
 from benchmarks.reference_load.deployment import create_region, run_splitcast, wait_until_joint
-from benchmarks.reference_load.measurement import list_processes
+from benchmarks.reference_load.sampling import list_processes
 from splitcast.cluster.inventory import read_inventory
 
 REQUESTS_PER_SITE_S = 50

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from benchmarks.reference_load.measurement import list_processes
+from benchmarks.reference_load.sampling import list_processes
 from splitcast.cluster.inventory import ClusterSite, build_inventory, update_inventory
 from tests.support.cluster import (
     COMMAND,

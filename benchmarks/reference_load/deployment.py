@@ -5,16 +5,16 @@ import subprocess
 import sys
 import tempfile
 import time
-import tomllib
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from urllib.parse import quote
 
 import click
 import psutil
 
 from verification.client import SiteClient
-from verification.region import Region, Site, load_region
+from verification.region import Region, Site, load_region, read_inventory
 
 JOINT_TIMEOUT_S = 180.0
 
@@ -56,30 +56,59 @@ def create_region(directory: Path, options: list, cpus: list[int], log_path: Pat
 def move_processes(supervisor: subprocess.Popen, cpus: list[int]) -> None:
     parent = psutil.Process(supervisor.pid)
     for process in (parent, *parent.children(recursive=True)):
-        for thread in process.threads():
-            os.sched_setaffinity(thread.id, cpus)
+        with suppress(psutil.NoSuchProcess, ProcessLookupError):
+            for thread in process.threads():
+                os.sched_setaffinity(thread.id, cpus)
 
 
-def is_joint(site: Site) -> bool:
+def is_joint(site: Site, exited_ids: set[str]) -> bool:
+    """Return whether the site uses all of its neighbors but exited_ids."""
     with SiteClient(site) as client:
-        status, reply = client.send_request("/v1/forecast")
-    return status == 200 and not reply["missing_neighbors"]
+        status, reply = client.send_request(f"/v1/forecast?detectors={quote(site.detectors[0])}")
+    return status == 200 and exited_ids.issuperset(reply["missing_neighbors"])
 
 
 def wait_until_joint(
-    directory: Path, supervisor: subprocess.Popen, log_path: Path
+    directory: Path,
+    supervisor: subprocess.Popen,
+    log_path: Path,
+    timeout_s: float = JOINT_TIMEOUT_S,
 ) -> tuple[Region, float | None]:
-    """Return the region, and the seconds until every site had been joint (None on timeout)."""
-    start = time.monotonic()
-    pending = set(tomllib.loads((directory / "region.toml").read_text())["sites"])
-    while pending and time.monotonic() < start + JOINT_TIMEOUT_S:
+    """Return the region, and the seconds until every site had been joint.
+
+    These are None after timeout_s, or if a site has exited. No other site waits for that one.
+    """
+    start, region, joint_ids, exited_ids = time.monotonic(), None, set(), set()
+    while region is None or time.monotonic() < start + timeout_s:
         time.sleep(0.25)
         if supervisor.poll() is not None:
             raise click.ClickException(f"cluster up exited: {log_path.read_text()}")
-        if (directory / "cluster.json").exists():
-            sites = load_region(directory).sites
-            pending -= {
-                site.site_id for site in sites if site.site_id in pending and is_joint(site)
-            }
+        if not (directory / "cluster.json").exists():
+            continue
+        region = region or load_region(directory)  # a large manifest takes seconds to parse
+        inventory = read_inventory([directory / "cluster.json"])
+        exited_ids = {key for key, entry in inventory.items() if not entry.get("pid")}
+        pending = [site for site in region.sites if site.site_id not in joint_ids | exited_ids]
+        joint_ids |= {site.site_id for site in pending if is_joint(site, exited_ids)}
+        if joint_ids and len(joint_ids | exited_ids) == len(region.sites):
+            break
     elapsed_s = time.monotonic() - start
-    return load_region(directory), None if pending else elapsed_s
+    is_complete = len(joint_ids) == len(region.sites) and not exited_ids
+    return load_region(directory), elapsed_s if is_complete else None
+
+
+@contextmanager
+def run_synthetic_feed(directory: Path, cpus: list[int], log_path: Path) -> Iterator[None]:
+    with run_splitcast(["feed", directory], cpus, log_path) as feed:
+        yield
+        if feed.poll() is not None:
+            raise click.ClickException(f"the feed exited: {log_path.read_text()}")
+
+
+def read_last_log_lines(directory: Path, site_ids: list[str]) -> list[str]:
+    paths = {site_id: directory / "logs" / f"{site_id}.log" for site_id in site_ids}
+    return [
+        f"{site_id} is not running; its log ends with: {line}"
+        for site_id, path in paths.items()
+        for line in path.read_text().splitlines()[-1:] or ["nothing"]
+    ]

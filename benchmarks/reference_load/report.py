@@ -1,7 +1,10 @@
 """Compare the figures with the service level and the performance targets."""
 
+import math
 import operator
 from typing import NamedTuple
+
+from benchmarks.reference_load.freshness import FRESHNESS_LIMIT_S
 
 COMPARISONS = {"<=": operator.le, ">=": operator.ge}
 
@@ -24,11 +27,30 @@ SERVICE_LEVEL = [
     Row("saved updates, slowest site", "slowest_site_update_fraction", "{:.1%}", ">=", 0.95),
     Row("neighbors used in forecasts", "neighbor_use_fraction", "{:.2%}", ">=", 0.97),
     Row("scheduled gradients applied", "gradient_fraction", "{:.1%}", ">=", 0.9),
-    Row("acknowledgment to forecast, worst probe", "max_freshness_s", "{:.2f} s", "<=", 2),
+    Row(
+        "acknowledgment to forecast, worst probe",
+        "max_freshness_s",
+        "{:.2f} s",
+        "<=",
+        FRESHNESS_LIMIT_S,
+    ),
     Row("violations of P3-P5 in responses", "violation_count", "{:.0f}", "<=", 0),
+    Row("sites that are not running", "failed_site_count", "{:,}", "<=", 0),
+]
+NATIONAL_SERVICE_LEVEL = [
+    *(row for row in SERVICE_LEVEL if row.key not in ("gradient_fraction", "violation_count")),
+    Row("violations of P1-P6, responses and logs", "violation_count", "{:.0f}", "<=", 0),
+    Row("peer traffic by own count, maximum", "max_peer_bytes_per_s", "{:,.0f} B/s", "<=", 50_000),
+    Row("p99 for a whole large site", "whole_site_p99_ms", "{:.2f} ms", "<=", 100),
+    Row("neighbors used, worst site", "min_site_neighbor_use_fraction", "{:.2%}", ">=", 0.9),
+    Row("distinct batches, worst edge", "min_edge_batches_per_min", "{:.1f}/min", ">=", 12),
+    Row("distinct batches, worst detector", "min_detector_batches_per_min", "{:.1f}/min", ">=", 12),
+    Row("hub's connections open, minimum", "hub_connection_fraction", "{:.1%}", ">=", 0.99),
+    Row("posts that failed", "failed_post_count", "{:,}", "<=", 0),
+    Row("adding or retiring a detector, slowest", "max_detector_change_s", "{:.1f} s", "<=", 10),
+    Row("a city's missed hours, until stored", "backfill_s", "{:.1f} s", "<=", math.inf),
 ]
 SECTIONS = {
-    "Service level": SERVICE_LEVEL,
     "Requests": [
         Row("sent and checked", "request_count", "{:,}"),
         Row("p50", "p50_ms", "{:.2f} ms"),
@@ -39,6 +61,11 @@ SECTIONS = {
         Row("errors during the surge", "surge_error_count", "{:,}"),
         Row("slowest status request", "max_status_s", "{:.3f} s", "<=", 1),
         Row("post to forecast, worst probe", "max_post_to_forecast_s", "{:.2f} s", "<=", 5),
+    ],
+    "Feed": [
+        Row("posts", "post_count", "{:,}"),
+        Row("of these, to the hub", "hub_posts_per_min", "{:.0f}/min"),
+        Row("slowest post", "max_post_s", "{:.2f} s"),
     ],
     "Training": [
         Row("saved updates of all sites", "updates_per_s", "{:.0f}/s"),
@@ -82,24 +109,32 @@ SECTIONS = {
 }
 
 
-def meets_service_level(figures: dict) -> bool:
-    return all(row.is_met(figures) for row in SERVICE_LEVEL)
+def get_service_level(is_national: bool) -> list[Row]:
+    return NATIONAL_SERVICE_LEVEL if is_national else SERVICE_LEVEL
+
+
+def meets_service_level(figures: dict, is_national: bool = False) -> bool:
+    return all(row.is_met(figures) for row in get_service_level(is_national))
 
 
 def format_row(row: Row, figures: dict) -> str:
     value = figures[row.key]
-    line = f"  {row.label:<42}{'timeout' if value is None else row.template.format(value):>14}"
+    line = f"  {row.label:<42}{'no result' if value is None else row.template.format(value):>14}"
     if row.comparison:
         result = "pass" if row.is_met(figures) else "FAIL"
         line += f"  {result}  ({row.comparison} {row.template.format(row.limit)})"
     return line
 
 
-def format_table(figures: dict) -> str:
+def format_table(figures: dict, is_national: bool = False) -> str:
     lines = []
-    for title, rows in SECTIONS.items():
-        lines += [title, *(format_row(row, figures) for row in rows if row.key in figures)]
-    return "\n".join([*lines, *figures["violations"]])
+    for title, rows in ({"Service level": get_service_level(is_national)} | SECTIONS).items():
+        if is_national and title in ("Resources", "Start"):  # those targets are for equal sites
+            rows = [row._replace(comparison="") for row in rows]
+        if section := [format_row(row, figures) for row in rows if row.key in figures]:
+            lines += [title, *section]
+    probes = [f"late probe: {text}" for text in figures["late_probes"]]
+    return "\n".join([*lines, *figures["violations"], *probes, *figures["notes"]])
 
 
 def format_summary(figures: dict) -> str:

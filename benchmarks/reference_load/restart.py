@@ -4,6 +4,7 @@ import os
 import random
 import signal
 import time
+from contextlib import suppress
 
 import numpy as np
 
@@ -24,7 +25,9 @@ def kill_sites(region: Region, indexes: list[int], delay_s: float) -> float:
     time.sleep(delay_s)
     kill_time = time.time()
     for index in indexes:
-        os.kill(region.sites[index].pid, signal.SIGKILL)
+        if pid := region.sites[index].pid:
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
     return kill_time
 
 

@@ -80,6 +80,12 @@ def freeze_forecast(site):
     site.requests["step"][50:55] = 51
 
 
+def expire_further_neighbor(site):
+    """Its lag is within the limit, and the site's own step is one behind real time."""
+    site.requests["step"][50] = 50
+    site.requests[["further_neighbor_count", "further_neighbor_lag"]][50] = (1, 3)
+
+
 def serve_earlier_step(site):
     site.requests["step"][50] = 49
 
@@ -106,6 +112,7 @@ def change_acknowledged_reading(site):
         (apply_unlogged_gradient, ["P2"]),
         (tag_unsaved_neighbor_step, ["P3"]),
         (freeze_forecast, ["P4"]),
+        (expire_further_neighbor, ["P4"]),
         (serve_earlier_step, ["P5"]),
         (serve_unsaved_step, ["P5"]),
         (send_to_non_neighbor, ["P6"]),

@@ -12,8 +12,14 @@ import numpy as np
 import pytest
 
 from tests.support.compiler import requires_compiler
-from verification.load_generator.runner import Workload, generate_load, get_site_weights
-from verification.record import NEIGHBOR_UNUSED, Defect, Failure, read_requests
+from verification.load_generator.runner import SiteLoad, Workload, generate_load, get_site_weights
+from verification.record import (
+    NEIGHBOR_UNUSED,
+    RECORDED_NEIGHBOR_COUNT,
+    Defect,
+    Failure,
+    read_requests,
+)
 from verification.region import Region, Replica, Site
 
 DETECTORS = ["a", "b/1", "c d"]
@@ -26,9 +32,19 @@ CASES = {
     "untagged": (Defect.MALFORMED, lambda reply: reply.pop("step")),
     "wrong_site": (Defect.WRONG_SITE, lambda reply: reply.update(site_id="other")),
     "omitted_detector": (Defect.WRONG_DETECTORS, lambda reply: reply["forecasts"].popitem()),
+    "extra_detector": (Defect.WRONG_DETECTORS, lambda reply: reply["forecasts"].update(z=[1] * 3)),
+    "reordered": (
+        Defect(0),
+        lambda reply: reply.update(forecasts=dict(reversed(reply["forecasts"].items()))),
+    ),
+    "invalid_date": (Defect.MALFORMED, lambda reply: reply.update(origin="2027-02-30T07:31:00Z")),
     "null_value": (
         Defect.INVALID_VALUE,
         lambda reply: reply.update(forecasts={key: [1, None, 2] for key in reply["forecasts"]}),
+    ),
+    "infinite_value": (
+        Defect.MALFORMED,
+        lambda reply: reply.update(forecasts={key: [1, 10**400, 2] for key in reply["forecasts"]}),
     ),
     "unnamed_neighbor": (Defect.WRONG_NEIGHBORS, lambda reply: reply.update(missing_neighbors=[])),
     "stale": (Defect.STALE_NEIGHBOR, lambda reply: reply.update(neighbor_steps={"y": 96})),
@@ -37,6 +53,31 @@ CASES = {
         Defect.STEP_BACKWARD,
         lambda reply: reply.update(LOCAL_ONLY, step=next(DESCENDING_STEPS)),
     ),
+}
+HUB_DETECTORS = [f"d{index}" for index in range(20_000)]
+HUB_NEIGHBORS = [f"n{index}" for index in range(150)]
+
+
+def answer_as_hub(last_tag=98, **last_values):
+    """The first neighbor is missing. A whole-site response has the optional detector."""
+
+    def change_reply(reply):
+        tags = dict.fromkeys(HUB_NEIGHBORS[1:], 99) | {HUB_NEIGHBORS[-1]: last_tag}
+        reply.update(neighbor_steps=tags, missing_neighbors=HUB_NEIGHBORS[:1])
+        if list(reply["forecasts"]) == DETECTORS:
+            forecasts = {key: [1, 2, 3] for key in ["new", *HUB_DETECTORS]} | last_values
+            reply["forecasts"] = {key: values for key, values in forecasts.items() if values}
+
+    return change_reply
+
+
+# site_id: (expected defect of whole-site responses, change to a correct response)
+HUB_CASES = {
+    "hub": (Defect(0), answer_as_hub()),
+    "hub_without_optional": (Defect(0), answer_as_hub(new=None)),
+    "hub_stale": (Defect.STALE_NEIGHBOR, answer_as_hub(last_tag=96)),
+    "hub_negative": (Defect.INVALID_VALUE, answer_as_hub(d19999=[1, 2, -3])),
+    "hub_omitted": (Defect.WRONG_DETECTORS, answer_as_hub(d19999=None)),
 }
 
 
@@ -60,8 +101,8 @@ class ScriptedHandler(BaseHTTPRequestHandler):
             "horizons_min": [15, 30, 60],
             "forecasts": {key: [1.5, 0, 2e1] for key in selection[0].split(",")},
         }
-        CASES[site_id][1](reply)
-        body = json.dumps(reply).encode()
+        (CASES.get(site_id) or HUB_CASES[site_id])[1](reply)
+        body = json.dumps(reply, separators=(",", ":")).encode()
         self.send_response_only(200)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
@@ -130,6 +171,29 @@ def test_requests_fail_over_to_another_replica(requests_by_site):
     assert set(requests["status"]) == {200}
     assert not requests["defects"].any()
     assert requests["latency_us"].max() > 250_000  # the attempt on the silent replica counts
+
+
+@requires_compiler
+def test_last_detector_and_last_neighbor_of_a_hub_are_checked(tmp_path):
+    with ScriptedServer(("127.0.0.1", 0), ScriptedHandler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        url = f"http://127.0.0.1:{server.server_port}"
+        sites = [Site(x, url, x, "", HUB_NEIGHBORS, HUB_DETECTORS, "", None) for x in HUB_CASES]
+        loads = [SiteLoad(1 / len(sites), 3, 0.7, True, "new")] * len(sites)
+        workload = Workload(rate=150, duration_s=1, timeout_s=60, process_count=1)
+        with generate_load(Region(sites, 0, 0.5, 60), workload, tmp_path, loads) as load:
+            assert load.wait_for_connection_counts() == [3 + 16] * len(sites)
+        server.shutdown()
+
+    requests = read_requests(tmp_path)
+    assert set(requests["status"]) == {200}
+    assert np.mean(requests["detector_count"] == 0) == pytest.approx(0.3, abs=0.1)
+    assert set(requests["further_neighbor_count"]) == {150 - RECORDED_NEIGHBOR_COUNT}
+    for index, (site_id, (expected_defect, _)) in enumerate(HUB_CASES.items()):
+        rows = requests[(requests["site_index"] == index) & (requests["detector_count"] == 0)]
+        assert set(rows["defects"]) == {expected_defect}
+        assert set(rows["has_optional_detector"]) == {site_id != "hub_without_optional"}
+        assert set(rows["further_neighbor_lag"]) == {4 if site_id == "hub_stale" else 2}
 
 
 def test_hottest_of_400_sites_gets_15_percent():

@@ -129,6 +129,8 @@ class ForecastCheck {
   void read_values(JsonReader& reader, std::string_view detector_id, Defect flagged_null_defect) {
     size_t value_count = 0;
     reader.read_array([&] {
+      ++value_count;
+      if (reader.accept_unsigned_element()) return;
       if (reader.accept_literal("null")) {
         bool is_flagged = detectors_without_readings.contains(detector_id);
         record.defects |= is_flagged ? flagged_null_defect : INVALID_VALUE;
@@ -136,7 +138,6 @@ class ForecastCheck {
         double value = reader.read_number<double>();
         flag_unless(std::isfinite(value) && value >= 0, INVALID_VALUE);
       }
-      ++value_count;
     });
     flag_unless(value_count == std::size(HORIZONS_MIN), MALFORMED);
   }

@@ -1,6 +1,7 @@
 // A strict pull parser for JSON that allocates nothing. Escapes in strings are not decoded.
 #pragma once
 
+#include <algorithm>
 #include <charconv>
 #include <string_view>
 
@@ -23,8 +24,23 @@ class JsonReader {
     return true;
   }
 
+  // Skips a short number such as 21 or 21.43 in an array. It is finite and not negative whatever
+  // its digits are, so it needs no conversion. Any other text is left unread.
+  bool accept_unsigned_element() {
+    const char *position = cursor, *limit = cursor + std::min<ptrdiff_t>(end - cursor, 32);
+    auto skip_digits = [&] {
+      const char* start = position;
+      while (position < limit && *position >= '0' && *position <= '9') ++position;
+      return position > start && position < limit;
+    };
+    if (!skip_digits() || (*position == '.' && (++position, !skip_digits()))) return false;
+    if (*position != ',' && *position != ']') return false;
+    cursor = position;
+    return true;
+  }
+
   std::string_view read_string() {
-    expect_literal("\"");
+    expect_character('"');
     const char* start = cursor;
     while (cursor < end && *cursor != '"') cursor += *cursor == '\\' ? 2 : 1;
     if (cursor >= end) throw JsonError();
@@ -41,12 +57,12 @@ class JsonReader {
     return value;
   }
 
-  void read_array(auto read_element) { read_sequence("[", "]", read_element); }
+  void read_array(auto read_element) { read_sequence('[', ']', read_element); }
 
   void read_object(auto read_member) {
-    read_sequence("{", "}", [&] {
+    read_sequence('{', '}', [&] {
       std::string_view key = read_string();
-      expect_literal(":");
+      expect_character(':');
       read_member(key);
     });
   }
@@ -66,16 +82,22 @@ class JsonReader {
   }
 
  private:
-  void expect_literal(std::string_view literal) {
-    if (!accept_literal(literal)) throw JsonError();
+  bool accept_character(char character) {
+    if (peek_character() != character) return false;
+    ++cursor;
+    return true;
   }
 
-  void read_sequence(std::string_view opening, std::string_view closing, auto read_item) {
-    expect_literal(opening);
-    if (accept_literal(closing)) return;
+  void expect_character(char character) {
+    if (!accept_character(character)) throw JsonError();
+  }
+
+  void read_sequence(char opening, char closing, auto read_item) {
+    expect_character(opening);
+    if (accept_character(closing)) return;
     do read_item();
-    while (accept_literal(","));
-    expect_literal(closing);
+    while (accept_character(','));
+    expect_character(closing);
   }
 
   const char *cursor, *end;

@@ -45,6 +45,7 @@ class Generator {
   }
 
   void send_requests() {
+    maintenance_period_us = MAINTENANCE_PERIOD_US;
     min_connection_counts.assign(clients.size(), SIZE_MAX);
     for (size_t index = 0; index < clients.size(); ++index) sample_connection_count(index);
     const int64_t start_us = get_time_us(), end_us = start_us + plan.duration_s * 1e6;
@@ -121,7 +122,7 @@ class Generator {
       size_t site_index = maintenance_count++ % clients.size();
       sample_connection_count(site_index);
       clients[site_index].maintain_pool(now_us);
-      next_maintenance_us = now_us + MAINTENANCE_PERIOD_US / clients.size();
+      next_maintenance_us = now_us + maintenance_period_us / clients.size();
     }
   }
 
@@ -132,6 +133,7 @@ class Generator {
   std::mt19937_64 random;
   std::discrete_distribution<size_t> site_distribution;
   std::vector<size_t> min_connection_counts;  // by site, since the first request
+  int64_t maintenance_period_us = MAINTENANCE_PERIOD_US / 5;  // shorter while the pools fill
   int64_t next_maintenance_us = 0;
   size_t maintenance_count = 0;
 };
