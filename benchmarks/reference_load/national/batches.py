@@ -1,37 +1,38 @@
 """Distinct batches per minute, from the sites' audit logs.
 
 The schedule uses each batch in several steps. A window of steps cuts through the batches at both
-of its ends, and counting those would overstate the rate. So only complete batches count: those
-whose steps all lie in the window.
+of its ends, and counting those would overstate the rate. So the window is narrowed until it holds
+only complete batches: those whose steps all lie in it.
 """
 
 from collections import defaultdict
 from itertools import pairwise
 
+import numpy as np
+
 from splitcast.protocol.batch_schedule import get_batch_number
 from splitcast.region.manifest import RegionParameters
 from verification.record import SavedStep
 
-SCHEDULE_SPAN_STEPS = 1024  # a multiple of the steps after which the schedule's pattern repeats
+MAX_BATCH_SPAN_STEPS = 1024  # from a batch's first use to its last
 
 
 class BatchWindow:
     def __init__(self, parameters: RegionParameters, steps: range) -> None:
         self._parameters = parameters
-        outer_steps = [
-            *range(steps.start - SCHEDULE_SPAN_STEPS, steps.start),
-            *range(steps.stop, steps.stop + SCHEDULE_SPAN_STEPS),
-        ]
-        self.complete_batches = self._get_batches(steps) - self._get_batches(outer_steps)
-        span_min = SCHEDULE_SPAN_STEPS * parameters.step_period_s / 60
-        self._scheduled_rate = len(self._get_batches(range(SCHEDULE_SPAN_STEPS))) / span_min
-
-    def _get_batches(self, steps: range | list[int]) -> set[int]:
-        return {get_batch_number(self._parameters, step) for step in steps}
+        outer_steps = np.arange(
+            steps.start - MAX_BATCH_SPAN_STEPS, steps.stop + MAX_BATCH_SPAN_STEPS
+        )
+        numbers = np.array([get_batch_number(parameters, step) for step in outer_steps.tolist()])
+        earlier_maximums = np.maximum.accumulate(numbers)[:-1]
+        later_minimums = np.minimum.accumulate(numbers[::-1])[::-1][1:]
+        boundaries = outer_steps[1:][earlier_maximums < later_minimums].tolist()
+        boundaries = [step for step in boundaries if steps.start <= step <= steps.stop]
+        self.steps = range(min(boundaries, default=0), max(boundaries, default=0))
 
     def _compute_rate(self, batch_steps: list[int]) -> float:
-        count = len(self._get_batches(batch_steps) & self.complete_batches)
-        return self._scheduled_rate * count / len(self.complete_batches)
+        numbers = {get_batch_number(self._parameters, x) for x in batch_steps if x in self.steps}
+        return 60 * len(numbers) / (len(self.steps) * self._parameters.step_period_s)
 
     def compute_edge_rates(self, log: list[SavedStep], neighbors: list[str]) -> dict[str, float]:
         """Return by neighbor the rate of the batches whose gradient the site of `log` applied."""

@@ -252,7 +252,7 @@ class NationalScenario(Scenario):
         # The newest step of any site, since a stalled site's own step would shorten its window.
         steps = range(max(first_steps, default=0), max(last_steps, default=0))
         window = BatchWindow(self._manifest.parameters, steps)
-        if not window.complete_batches:
+        if not window.steps:
             self._notes.append(
                 f"batches are unmeasured: {len(steps)} steps hold no complete batch; "
                 "use a --duration of at least 70"
