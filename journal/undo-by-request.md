@@ -61,6 +61,14 @@ The model in tests/storage/store_model.py was rewritten. It found two faults in 
 - A covered whole value needs the parts as of its stamp, which a merge discarded with it (dense seed 1).
 - After a clock was ahead, a newer change can become final before an older one, and replaced what that one had covered (6 of 1,000 scenarios).
 
+Reading a failed scenario showed a third: the copy of those parts included earlier copies, so it grew with each finalization. It is now merged first.
+
+Seeds 0 to 699, sparse and dense, have one known mismatch (dense 520). An imported part counted as posted, because an older post had the same value, so an
+import without `--overwrite` refused to replace it. No value was lost.
+
+The search for repeated values first took 19 s for 1,700 posts of 20,000 detectors, since it aligned each post to the whole chunk. It now merges them first,
+and ends at once if nothing was written later.
+
 ## Limits
 
 - A post without a key that is delayed behind a correction replaces it (ST30). It is a change, so the correction can be brought back.

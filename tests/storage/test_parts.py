@@ -119,6 +119,17 @@ def test_rest_of_a_split_post_keeps_a_sum_that_has_a_later_part(create_store, fl
     assert read_values(store)[0] == {(0, "a"): flow + 2, (1, "a"): 9}
 
 
+def test_revisions_stay_small_while_changes_become_final_in_turn(create_store):
+    generator, store = random.Random(0), create_store()
+    for _ in range(30):
+        post_content(store, content := create_content(generator)), post_content(store, content)
+    for change in store.list_changes()[:-1]:
+        run_operations(store.apply_operation, ChangePlanner(store, 1).plan_finalization(change, 0))
+    with store.open_records() as records:
+        for index in records.list_chunk_indexes():
+            assert max(len(item.layers) for item in records.read_revisions(index)) <= 22
+
+
 def test_stored_barrier_of_the_flow_leaves_the_weights_of_the_speed():
     def create_layer(period_s, stamp, offsets, **values):
         arrays = {key: np.float32(each)[:, None] for key, each in values.items()}

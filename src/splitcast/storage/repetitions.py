@@ -14,6 +14,7 @@ from splitcast.storage.chunks import Chunk
 from splitcast.storage.layers import (
     Layer,
     align_parts,
+    combine_layers,
     compute_readings,
     mark_layers,
     merge_contents,
@@ -59,7 +60,8 @@ def select_covered_cells(
     if wholes := [layer for layer in covered if not layer.period_s]:
         # A whole value is compared with the parts as of its stamp, which a merge discards with it.
         parts = [layer for layer in (*older, *newer) if layer.period_s > 0]
-        covered += _select_cells_until(parts, decode_chunk(wholes[0].content), True, interval_s)
+        parts = _select_cells_until(parts, decode_chunk(wholes[0].content), True, interval_s)
+        covered += combine_layers(parts, interval_s, wholes)
     return covered
 
 
