@@ -1,6 +1,7 @@
 """Scenarios in which operators reconfigure, back up and restore sites under load."""
 
 import shutil
+import subprocess
 import time
 import tomllib
 from collections.abc import Iterator
@@ -110,6 +111,19 @@ def change_edges(change_edge, deployment: Deployment, duration_s: float) -> None
         time.sleep(duration_s)
 
 
+def restore_backup(site: Site, backup: Path) -> None:
+    """Exit status 1 is correct only for readings that were overwritten after the backup."""
+    state_directory = Path(site.directory, "state")
+    command = [*SPLITCAST, "site", "restore", site.directory, backup, "--restore-access"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    reports = list(state_directory.glob("differences-*/*"))
+    outcome = result.returncode, [path.name for path in reports]
+    if result.stderr or outcome not in ((0, []), (1, ["different.csv"])):
+        raise RuntimeError(f"{command} ended with {outcome}: {result.stdout}{result.stderr}")
+    for path in reports:
+        shutil.rmtree(path.parent)
+
+
 def restore_backups(deployment: Deployment, duration_s: float, keeps_directory: bool) -> None:
     """Back up running sites, restore them after duration_s, and cut them off for duration_s."""
     sites = select_operator_sites(deployment)
@@ -129,7 +143,7 @@ def restore_backups(deployment: Deployment, duration_s: float, keeps_directory: 
     for site, backup in zip(sites, backups, strict=True):
         if not keeps_directory:
             shutil.rmtree(site.directory)
-        run_command(*SPLITCAST, "site", "restore", site.directory, backup, "--restore-access")
+        restore_backup(site, backup)
         backup.unlink()
     start_without_neighbors(deployment, sites, duration_s)
     deployment.append_fault("restore" if keeps_directory else "old_disk", sites, start, snapshot_at)
