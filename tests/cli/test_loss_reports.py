@@ -20,6 +20,7 @@ from tests.cli.test_changes import invoke_command
 from tests.compatibility.test_reading_store import open_fixture
 from tests.storage.test_backup import corrupt_flow, write_flow
 from tests.storage.test_checkpoints import build_step
+from tests.support.cluster import run_command
 from tests.support.readings import START, create_block, create_sites
 
 
@@ -221,6 +222,21 @@ def test_start_that_cannot_exclude_a_rollback_reports_the_span(site, tmp_path, r
         assert format_timestamp(START + 120) in problem.remedy
     assert "Dismissed readings_unverified" in invoke_command("dismiss-loss", site)
     assert not run_site(site, time.time())
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+def test_marker_in_memory_outlasts_a_key_rotation(site, tmp_path, is_rolled_back):
+    manifest_path = site.parents[1] / "region.toml"
+    run_site(site, START + 130)
+    shutil.copytree(site, tmp_path / "old")
+    invoke_command("rotate-certificate", site)
+    run_command("region", "add", manifest_path, site / "card.toml")
+    invoke_command("join", site, manifest_path, "--yes")
+    invoke_command("rotate-certificate", site, "--finish")
+    assert not run_site(site, START + 7200, [2])
+    if is_rolled_back:
+        shutil.rmtree(site), (tmp_path / "old").rename(site)
+    assert list(run_site(site, time.time())) == ["readings_lost"] * is_rolled_back
 
 
 def test_new_site_and_a_restart_on_the_same_boot_report_nothing(site):

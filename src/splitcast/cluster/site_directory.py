@@ -33,6 +33,7 @@ from splitcast.region.site_configuration import (
 )
 from splitcast.region.site_files import lock_site_files
 from splitcast.storage.checkpoints import initialize_checkpoints
+from splitcast.storage.commit_marker import link_memory_copy
 
 
 def create_settings(**fields: Any) -> SiteSettings:
@@ -116,6 +117,7 @@ def finish_certificate_rotation(directory: Path) -> str:
         )
     write_settings(directory, replace_derived_token(directory, configuration.settings))
     update_card(directory, certificates=(certificate,))
+    link_memory_copy(directory)
     next_path.replace(directory / IDENTITY_FILE)
     sync_directory(directory)
     return certificate

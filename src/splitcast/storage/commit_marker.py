@@ -12,7 +12,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from splitcast.errors import CorruptStoreError
-from splitcast.region.site_configuration import IDENTITY_FILE
+from splitcast.region.site_configuration import IDENTITY_FILE, NEXT_IDENTITY_FILE
 from splitcast.storage.checksums import add_checksum, verify_checksum
 from splitcast.storage.witness import WITNESS_DIRECTORY
 
@@ -65,10 +65,10 @@ class VersionMarker:
         self._file = CommitMarker(site_directory / "marker", "readings.mdb")
         self.path = self._file.path
         self.markers = [self._file]
-        with suppress(OSError):  # the key tells this site from an earlier one at the same path
-            key = (site_directory / IDENTITY_FILE).read_bytes()
-            digest = hashlib.sha256(os.fsencode(site_directory.resolve()) + key).hexdigest()[:32]
-            copy = CommitMarker(WITNESS_DIRECTORY, f"splitcast-{os.geteuid()}-{digest}.version")
+        with suppress(OSError):
+            copy = CommitMarker(
+                WITNESS_DIRECTORY, _compute_copy_name(site_directory, IDENTITY_FILE)
+            )
             if not os.path.lexists(copy.path) or copy.path.lstat().st_uid == os.geteuid():
                 self.markers.append(copy)
 
@@ -102,3 +102,19 @@ class VersionMarker:
 
 def open_version_marker(site_directory: Path) -> VersionMarker:
     return VersionMarker(site_directory)
+
+
+def link_memory_copy(site_directory: Path) -> None:
+    """Give the marker's copy the name for the next key too, so that a rollback still finds it."""
+    with suppress(OSError):  # there is no copy, or it has that name already
+        source, destination = (
+            WITNESS_DIRECTORY / _compute_copy_name(site_directory, key_file)
+            for key_file in (IDENTITY_FILE, NEXT_IDENTITY_FILE)
+        )
+        os.link(source, destination, follow_symlinks=False)
+
+
+def _compute_copy_name(site_directory: Path, key_file: str) -> str:
+    """The key tells this site from an earlier one at the same path."""
+    identity = os.fsencode(site_directory.resolve()) + (site_directory / key_file).read_bytes()
+    return f"splitcast-{os.geteuid()}-{hashlib.sha256(identity).hexdigest()[:32]}.version"
