@@ -4,7 +4,8 @@ State: fixed
 
 - **Symptom:** after an installation, a replaced worker ran the new files against the old server, and posts got 503.
 - **Cause:** only the first worker was a fork. Later ones were new interpreters. Late imports, the dashboard and the weights were also read from disk.
-- **Fix:** the server forks every worker. `release.py` keeps a compressed copy of the package's files that are not loaded yet, and imports from it.
+- **Fix:** `release.py` keeps a compressed copy of the package's files, and imports from it. A later worker is a new interpreter that gets this copy.
+  At first the server forked every worker, as described below; bug-gr1-worker-inherits-held-locks.md says why that was replaced.
 - **Tests:** tests/end_to_end/test_installed_release.py, which fails without the fix, and tests/test_release.py.
 
 Anonymous PSS per site in MB, from `journal/experiments/worker_fork_memory.py` with 3 days of history, on a busy machine. Ranges are of three runs.
@@ -12,7 +13,7 @@ Anonymous PSS per site in MB, from `journal/experiments/worker_fork_memory.py` w
 | Design | One site | After a new worker | 8 sites under `cluster up` | After new workers |
 |---|---|---|---|---|
 | A new interpreter (before) | 60.3-60.8 | 73.3-73.7 | 40.9-41.5 | 58.0-58.6 |
-| Fork from the server (chosen) | 60.2-60.6 | 59.0-59.6 | 41.9-42.1 | 41.2-41.8 |
+| Fork from the server (chosen at first) | 60.2-60.6 | 59.0-59.6 | 41.9-42.1 | 41.2-41.8 |
 | First attempt at that (one run) | 62.1 | 61.5 | 42.5 | 42.4 |
 | That attempt with an idle third process, as a fork server needs (one run) | 68.2 | 69.6 | 47.0 | 47.9 |
 
@@ -28,5 +29,5 @@ reset its signal handlers and logging. It could inherit a held lock of a C libra
 **Not built.** Mapping the files would cost no memory, but `cp` overwrites a file in place. Importing everything at the start would give every
 site the replication code and PyArrow.
 
-**Limits.** A third-party library that the site has not imported yet comes from the new installation, and so does the version number in a
+**Limits.** A third-party library that the server has not imported yet, and every one of a later worker, comes from the new installation, and so does the version number in a
 first `/openapi.json`.

@@ -1,41 +1,79 @@
 """The files of the running release, which stay the same when another release is installed over it.
 
-After `pin_release`, this process and its forks import splitcast's modules, and read its data files,
-from a copy in memory. journal/bugs/bug-nw10-worker-of-another-release.md has the cost.
+After `pin_release`, this process, its forks and the interpreters that `spawn_module` starts import
+splitcast's modules, and read its data files, from a copy in memory.
+journal/bugs/bug-nw10-worker-of-another-release.md has the cost.
 """
 
+import marshal
+import mmap
+import os
+import runpy
+import signal
 import sys
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from importlib.util import spec_from_file_location
 from pathlib import Path
 from types import ModuleType
-from typing import NamedTuple
 
 PACKAGE_DIRECTORY = Path(__file__).parent
 
+# The compressed content, and the `mtime` and `size` by which cached bytecode is validated.
+_PinnedFile = tuple[bytes, dict[str, float]]
 
-class _PinnedFile(NamedTuple):
-    compressed: bytes
-    stats: dict[str, float]  # by which the import system validates cached bytecode
-
+# Loads this module from the copy on standard input, before anything is imported from the package.
+_BOOTSTRAP = """
+import marshal, sys, types, zlib
+path, files = marshal.load(sys.stdin.buffer)
+release = sys.modules["splitcast.release"] = types.ModuleType("splitcast.release")
+release.__file__ = path
+exec(compile(zlib.decompress(files[path][0]), path, "exec"), vars(release))
+release.run_pinned_module(files, sys.argv.pop(1))
+"""
 
 _pinned_files: dict[str, _PinnedFile] = {}  # by absolute path
-_read_paths: set[str] = set()
 
 
 def pin_release() -> None:
-    """Copy the package's files, except those that it has imported or read already."""
     if _pinned_files:
         return
-    loaded_paths = _read_paths | {getattr(item, "__file__", None) for item in sys.modules.values()}
     for path in list_package_files(PACKAGE_DIRECTORY):
-        if str(path) not in loaded_paths:
-            level = 0 if path.suffix == ".npz" else 1  # weights hardly compress
-            stats = {"mtime": (status := path.stat()).st_mtime, "size": status.st_size}
-            _pinned_files[str(path)] = _PinnedFile(zlib.compress(path.read_bytes(), level), stats)
+        level = 0 if path.suffix == ".npz" else 1  # weights hardly compress
+        stats = {"mtime": (status := path.stat()).st_mtime, "size": status.st_size}
+        _pinned_files[str(path)] = zlib.compress(path.read_bytes(), level), stats
     sys.meta_path.insert(0, _PinnedFinder())
+
+
+def spawn_module(
+    name: str, arguments: Iterable[str], blocked_signals: Iterable[signal.Signals]
+) -> int:
+    """Like `python -m name` with the pinned release. Return the pid of the new process."""
+    from splitcast.memory_file import create_memory_file  # _BOOTSTRAP runs without the package
+
+    content = marshal.dumps((__file__, _pinned_files))
+    descriptor = create_memory_file("splitcast-release", len(content))
+    try:
+        with mmap.mmap(descriptor, 0) as memory:
+            memory.write(content)
+        return os.posix_spawn(
+            sys.executable,
+            [sys.executable, "-P", "-c", _BOOTSTRAP, name, *arguments],
+            os.environ,
+            file_actions=[(os.POSIX_SPAWN_DUP2, descriptor, 0)],
+            setsigmask=blocked_signals,
+        )
+    finally:
+        os.close(descriptor)
+
+
+def run_pinned_module(files: dict[str, _PinnedFile], name: str) -> None:
+    """The entry point of an interpreter that `spawn_module` has started."""
+    os.ftruncate(0, 0)  # frees the copy on standard input
+    _pinned_files.update(files)
+    sys.meta_path.insert(0, _PinnedFinder())
+    runpy.run_module(name, run_name="__main__")
 
 
 def list_package_files(directory: Path) -> list[Path]:
@@ -46,10 +84,8 @@ def list_package_files(directory: Path) -> list[Path]:
 
 
 def read_package_file(path: Path) -> bytes:
-    """The caller must cache the result, since a file that was read before is not pinned."""
-    _read_paths.add(str(path))
     pinned = _pinned_files.get(str(path))
-    return zlib.decompress(pinned.compressed) if pinned else path.read_bytes()
+    return zlib.decompress(pinned[0]) if pinned else path.read_bytes()
 
 
 class _PinnedLoader(SourceFileLoader):
@@ -59,7 +95,7 @@ class _PinnedLoader(SourceFileLoader):
         return read_package_file(Path(path))
 
     def path_stats(self, path: str) -> dict[str, float]:
-        return _pinned_files[path].stats
+        return _pinned_files[path][1]
 
     def set_data(self, path: str, data: object, *, _mode: int = 0o666) -> None:
         pass

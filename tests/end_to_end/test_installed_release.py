@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import sys
 import time
+from functools import partial
 
 import psutil
 import pytest
@@ -50,3 +51,33 @@ def test_new_worker_and_late_imports_use_the_running_release(tmp_path, is_delete
         (worker,) = psutil.Process(process.pid).children()
         api_port = int(site.url.rpartition(":")[2])
         assert api_port not in {item.laddr.port for item in worker.net_connections()}
+
+
+# After the first worker's fork, a thread of the server holds the import lock of the XML reader.
+SERVER_WITH_HELD_LOCK = """
+import importlib._bootstrap, os, threading
+from splitcast.cli.main import main
+
+def hold_lock():
+    with importlib._bootstrap._ModuleLockManager("splitcast.ingest.xml_formats"):
+        threading.Event().wait()
+
+os.register_at_fork(after_in_parent=lambda: threading.Thread(target=hold_lock, daemon=True).start())
+main()
+"""
+
+
+def test_new_worker_inherits_no_lock_of_a_server_thread(tmp_path):
+    site = build_inventory(create_two_site_region(tmp_path))[0]
+    command = [sys.executable, "-c", SERVER_WITH_HELD_LOCK, "site", "run", site.directory]
+    with subprocess.Popen(command) as process:
+        try:
+            wait_until(lambda: get_json(site, "/v1/forecast"))
+            incarnation = get_json(site, "/v1/status")["incarnation"]
+            (worker,) = psutil.Process(process.pid).children()
+            worker.kill()
+            wait_until(lambda: get_json(site, "/v1/status")["incarnation"] != incarnation, 20)
+            post = partial(send_request, site, "/v1/readings", "<unknown/>", "application/xml")
+            wait_until(lambda: post().status == 400, 20)
+        finally:
+            process.kill()

@@ -42,10 +42,9 @@ class BackgroundHandler(logging.Handler):
             self._lines.put_nowait(record)
 
     def close(self) -> None:
-        if self._writer.is_alive():  # a fork has no such thread, and its queue may be locked
-            with suppress(queue.Full):
-                self._lines.put_nowait(None)
-                self._writer.join(CLOSE_TIMEOUT_S)
+        with suppress(queue.Full):
+            self._lines.put_nowait(None)
+            self._writer.join(CLOSE_TIMEOUT_S)
         super().close()
 
     def _write_lines(self) -> None:
@@ -57,4 +56,4 @@ class BackgroundHandler(logging.Handler):
 def configure_logging() -> None:
     handler = BackgroundHandler()
     handler.setFormatter(JsonFormatter())
-    logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
+    logging.basicConfig(level=logging.INFO, handlers=[handler])

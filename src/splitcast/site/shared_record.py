@@ -7,7 +7,6 @@ with the version, rejects a slot that was being overwritten, on any memory model
 
 import mmap
 import os
-import resource
 import struct
 
 from xxhash import xxh3_64_intdigest
@@ -23,13 +22,8 @@ class SharedRecord:
     def __init__(self, descriptor: int | None = None) -> None:
         """Create an empty record, or map the one that another process has passed."""
         if descriptor is None:
-            descriptor = create_memory_file("splitcast")
+            descriptor = create_memory_file("splitcast", VERSION_BYTES + 2 * SLOT_BYTES)
             os.set_inheritable(descriptor, True)
-            # The kernel applies the limit on file sizes to this memory too.
-            limits = resource.getrlimit(resource.RLIMIT_FSIZE)
-            resource.setrlimit(resource.RLIMIT_FSIZE, (limits[1], limits[1]))
-            os.ftruncate(descriptor, VERSION_BYTES + 2 * SLOT_BYTES)
-            resource.setrlimit(resource.RLIMIT_FSIZE, limits)
         self.descriptor = descriptor
         self._memory = mmap.mmap(descriptor, 0)
         self.version = memoryview(self._memory)[:VERSION_BYTES].cast("Q")  # 0 while it is empty

@@ -1,18 +1,12 @@
-"""The worker process. The server forks each worker, so that both run the same release.
-
-A later worker is forked from a server that has threads and connections. It uses none of the
-server's objects, and never returns to the server's stack, so none of them is finalized. Should it
-inherit a held lock of a C library, it publishes nothing, and is replaced like any hung worker.
-"""
+"""The worker process. A server forks its first worker, and runs this module for any later one."""
 
 import gc
 import logging
 import os
 import signal
 import socket
-import stat
+import sys
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple, NoReturn
@@ -32,6 +26,7 @@ from splitcast.site.priority import (
 from splitcast.site.server_interface import ServerInterface
 from splitcast.site.shared_record import SharedRecord
 from splitcast.site.threads import start_thread
+from splitcast.site.tuning import configure_process
 from splitcast.site.worker import Worker
 from splitcast.storage.environment import DATA_FILE
 
@@ -43,24 +38,21 @@ logger = logging.getLogger(__name__)
 
 class WorkerArguments(NamedTuple):
     server_pid: int
-    priority: WorkerPriority
+    priority: int  # a WorkerPriority
     channel_descriptor: int
     publication_descriptor: int
     lease_descriptor: int
-    lock_descriptor: int  # of the site directory, so that no other site starts before its end
 
 
 def run_worker_process(arguments: WorkerArguments, directory: str) -> NoReturn:
-    """Run until SIGTERM. Stopping at any point is safe, so no thread is awaited for long.
-
-    Call it in a new fork, with all signals blocked.
-    """
+    """Run until SIGTERM. Stopping at any point is safe, so no thread is awaited for long."""
     exit_status = 1
     try:
-        _detach_from_server(arguments)
         setproctitle(f"splitcast worker {directory}")
         end_with_parent(arguments.server_pid)
-        lower_own_priority(arguments.priority)
+        signal.signal(signal.SIGINT, signal.SIG_IGN)  # the server stops its worker
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])  # see Maintenance.run_passes
+        lower_own_priority(WorkerPriority(arguments.priority))
         configure_logging()
         channel = _open_channel(arguments.channel_descriptor)
         try:
@@ -73,27 +65,6 @@ def run_worker_process(arguments: WorkerArguments, directory: str) -> NoReturn:
     finally:
         logging.shutdown()
         os._exit(exit_status)
-
-
-def _detach_from_server(arguments: WorkerArguments) -> None:
-    """Close the server's descriptors, and reset its signal handlers."""
-    gc.freeze()
-    kept_descriptors = {
-        *range(3),
-        arguments.channel_descriptor,
-        arguments.publication_descriptor,
-        arguments.lease_descriptor,
-        arguments.lock_descriptor,
-    }
-    for descriptor in set(map(int, os.listdir("/proc/self/fd"))) - kept_descriptors:
-        with suppress(OSError):  # the listing's own descriptor
-            if not stat.S_ISFIFO(os.fstat(descriptor).st_mode):  # libuv keeps a global pipe
-                os.close(descriptor)
-    signal.set_wakeup_fd(-1)
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # the server stops its worker
-    signal.signal(signal.SIGTERM, signal.SIG_DFL)
-    signal.signal(signal.SIGIO, signal.SIG_DFL)
-    signal.pthread_sigmask(signal.SIG_SETMASK, [signal.SIGIO])  # see Maintenance.run_passes
 
 
 def _open_channel(descriptor: int) -> Channel:
@@ -147,3 +118,8 @@ def _run_worker(channel: Channel, arguments: WorkerArguments) -> None:
     archiver.join(ARCHIVE_STOP_TIMEOUT_S)
     if failures:
         raise failures[0]
+
+
+if __name__ == "__main__":
+    configure_process()
+    run_worker_process(WorkerArguments(*map(int, sys.argv[2:])), sys.argv[1])

@@ -8,8 +8,9 @@ import socket
 from contextlib import suppress
 from pathlib import Path
 
+from splitcast.release import spawn_module
 from splitcast.site.channel import Channel
-from splitcast.site.priority import WorkerPriority
+from splitcast.site.priority import WorkerPriority, lower_thread_priority
 from splitcast.site.shared_record import SharedRecord
 from splitcast.site.worker_main import WorkerArguments, run_worker_process
 from splitcast.transport.system_clock import read_monotonic
@@ -29,10 +30,13 @@ logger = logging.getLogger(__name__)
 
 
 class WorkerSupervisor:
-    """Forks, watches and reaps one worker at a time, and owns the memory that they share."""
+    """Starts, watches and reaps one worker at a time, and owns the memory that they share."""
 
     def __init__(self, directory: Path, priority: WorkerPriority, lock_descriptor: int) -> None:
-        """Fork the first worker."""
+        """Fork the first worker, which shares this process's memory. No thread may run yet.
+
+        Each worker holds the directory's lock too, so that no other site starts before its end.
+        """
         self.publication_record, self.lease_record = SharedRecord(), SharedRecord()
         self._directory, self._priority = str(directory), priority
         self._shared_descriptors = (
@@ -40,8 +44,13 @@ class WorkerSupervisor:
             self.lease_record.descriptor,
             lock_descriptor,
         )
-        self.pid: int | None = None
-        self._fork_worker()
+        self._socket, worker_socket = socket.socketpair()
+        arguments = self._build_arguments(worker_socket)
+        self.pid: int | None = os.fork()
+        if self.pid == 0:
+            self._socket.close()
+            run_worker_process(arguments, self._directory)
+        worker_socket.close()
         self._seen_version = self._blocked_count = 0
         self._silence_cpu_s: float | None = None
         self._runnable_sample: tuple[float, float] | None = None  # the time and the CPU time
@@ -61,7 +70,7 @@ class WorkerSupervisor:
             await asyncio.sleep(delay_s)
             start_time = read_monotonic()
             try:
-                self._fork_worker()
+                self._spawn_worker()
                 exit_status = await self.wait_for_exit(channel)
             except OSError as error:
                 logger.error("cannot start a worker", extra={"cause": str(error)})
@@ -111,19 +120,20 @@ class WorkerSupervisor:
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._reap_worker(), STOP_TIMEOUT_S)
 
-    def _fork_worker(self) -> None:
+    def _build_arguments(self, worker_socket: socket.socket) -> WorkerArguments:
+        descriptors = worker_socket.fileno(), *self._shared_descriptors[:2]
+        return WorkerArguments(os.getpid(), int(self._priority), *descriptors)
+
+    def _spawn_worker(self) -> None:
+        """Start a new interpreter, since a fork would inherit the locks that other threads hold."""
         self._socket, worker_socket = socket.socketpair()
-        descriptors = worker_socket.fileno(), *self._shared_descriptors
-        arguments = WorkerArguments(os.getpid(), self._priority, *descriptors)
-        # Until the worker has reset the handlers, a signal to it would reach the server's loop.
-        mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-        try:
-            self.pid = os.fork()
-            if self.pid == 0:
-                run_worker_process(arguments, self._directory)
-        finally:
-            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
-            worker_socket.close()
+        with worker_socket:
+            for descriptor in (worker_socket.fileno(), *self._shared_descriptors):
+                os.set_inheritable(descriptor, True)
+            arguments = self._directory, *map(str, self._build_arguments(worker_socket))
+            # A thread that an import starts, as OpenBLAS may, must inherit the blocked SIGIO.
+            self.pid = spawn_module(run_worker_process.__module__, arguments, [signal.SIGIO])
+        lower_thread_priority(self.pid, self._priority)
         self._blocked_count, self._silence_cpu_s = 0, None
 
     def _send_signal(self, signal_number: signal.Signals) -> None:
