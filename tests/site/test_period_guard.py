@@ -1,15 +1,20 @@
 """Feeds whose rows arrive one at a time, with a spacing that may contradict the interval."""
 
+import errno
 import io
 import random
 from contextlib import closing
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
+from splitcast.errors import StorageError
 from splitcast.history.history import History
+from splitcast.ingest.posted_rows import PostedRows
 from splitcast.ingest.request import parse_readings_request
 from splitcast.region.annotations import decode_annotations, remove_annotation
+from splitcast.region.readings import ReadingBlock
 from splitcast.site.history_loader import HistoryLoader
 from splitcast.site.period_guard import PeriodGuard, list_period_problems
 from splitcast.storage.post_writer import PostWriter
@@ -182,3 +187,45 @@ def test_rows_before_a_stated_period_do_not_count_against_a_later_bad_row(site):
     site.post_rows(range(420, 3600, 30), source_interval="30")
     site.post_rows([3630])
     assert site.content == b""
+
+
+@pytest.mark.parametrize("period_s", [30, 300])
+def test_backfill_of_a_recent_outage_omits_no_later_reading(site, period_s):
+    site.post_rows(live := [10860, 10920])
+    site.post_rows(range(0, 10800, period_s))
+    site.post_rows(later := range(10980, 11400, 60))
+    assert site.list_used() == [*live, *later]
+
+
+def test_first_row_of_a_clean_feed_omits_no_reading_with_a_stated_period(site):
+    site.post_rows(sampled := range(0, 7200, 300), source_interval="60")
+    site.start_guards(1)
+    site.post_rows(live := range(7200, 7800, 60))
+    assert (site.content, site.list_used()) == (b"", [*sampled, *live])
+
+
+@pytest.mark.parametrize("period_s", [30, 300])
+def test_other_period_is_unused_if_the_annotations_cannot_be_written(site, period_s):
+    def fail_update(transform):
+        raise StorageError("cannot write annotations.toml") from OSError(errno.EROFS, "read-only")
+
+    site.update_annotations = fail_update
+    site.start_guards(1)
+    site.post_rows(range(0, 3600, period_s))
+    assert (site.list_used(), site.list_severities()) == ([], ["warning"])
+    site.post_rows([3600], source_interval="60")
+    assert (site.list_used(), site.list_severities()) == ([3600], ["info"])
+
+
+def test_dead_and_sparse_detectors_are_not_searched_one_by_one(monkeypatch):
+    detector_ids, generator = tuple(map(str, range(3000))), np.random.default_rng(0)
+    flows = np.where(generator.random((120, 3000)) < 0.5, 5, np.nan).astype(np.float32)
+    flows[60:, ::3] = np.nan
+    history = History(PARAMETERS, detector_ids)
+    history.add_readings(ReadingBlock(START + 60 * np.arange(120), detector_ids, {"flow": flows}))
+    monkeypatch.setattr(history, "find_readings", reader := Mock(wraps=history.find_readings))
+    guard = PeriodGuard(lambda: history, None, None)
+    for time in [START + 7200, *range(START + 7230, START + 7830, 60)]:
+        rows = PostedRows([np.array([np.arange(3000), np.full(3000, time)])])
+        guard.observe_post(rows, detector_ids, time)
+    assert reader.call_count < 100

@@ -138,9 +138,9 @@ class History:
         """Return the columns of those `detector_ids` that are own detectors or their aliases."""
         return [self._columns[key] for key in detector_ids if key in self._columns]
 
-    def find_readings(self, rows: Integers | range, column: int | None = None) -> Booleans:
-        """Return [*rows.shape, D or 1]: where the target has a reading, usable or not."""
-        return np.asarray(self._readings.targets.read_rows(rows, column) >= 0)
+    def find_readings(self, rows: Integers | range, columns: int | Integers) -> Booleans:
+        """Return where the target has a reading, usable or not. Array arguments are broadcast."""
+        return np.asarray(self._readings.targets.read_rows(rows, columns)[..., 0] >= 0)
 
     def has_quantity(self, quantity: Quantity) -> bool:
         """Return whether any reading of quantity was added."""

@@ -36,8 +36,10 @@ class Ring:
                 if not was_empty:
                     self._values[self._find_indices(reused)] = self._fill_value
 
-    def read_rows(self, rows: Integers | range, column: int | None = None) -> NDArray[Any]:
-        """Return a new array [*rows.shape, width], or [*rows.shape, 1] for one column."""
+    def read_rows(
+        self, rows: Integers | range, column: int | Integers | None = None
+    ) -> NDArray[Any]:
+        """Return a new array [*rows.shape, width], or [*rows.shape, 1] for a column per row."""
         with self._lock:
             indices = self._find_indices(rows)
             if column is not None:

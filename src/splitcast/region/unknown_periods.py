@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from splitcast.region.annotations import Annotation, decode_annotations, encode_annotations
 
-START_STEP_S = 3600  # detectors whose spans begin in one such step share an annotation
+STEP_S = 3600  # detectors whose spans begin in one such step, and end in one, share an annotation
 
 Contradiction = Literal["finer", "coarser"]
 NOTES: dict[Contradiction, str] = {
@@ -33,12 +33,14 @@ def add_spans(content: bytes, contradiction: Contradiction, spans: Mapping[str, 
     """Return `content` with `spans`, for the detectors that have no open one."""
     annotations = list(decode_annotations(content))
     open_ids = {key for item in list_open_spans(annotations) for key in item.detectors}
-    groups: dict[tuple[int, int | None], list[str]] = {}
+    groups: dict[str, list[str]] = {}
     for key in sorted(spans.keys() - open_ids):
-        groups.setdefault((spans[key].start // START_STEP_S, spans[key].end), []).append(key)
-    for (step, end), keys in groups.items():
+        steps = "-".join(str(time // STEP_S) for time in spans[key] if time is not None)
+        groups.setdefault(f"{contradiction}-{steps}", []).append(key)
+    for span_id, keys in groups.items():
+        end = max(spans[key].end or 0 for key in keys)
         span = Annotation(
-            id=f"{contradiction}-{step}{f'-{end}' if end else ''}",
+            id=span_id,
             kind="unknown_period",
             detectors=tuple(keys),
             start=datetime.fromtimestamp(min(spans[key].start for key in keys), UTC),
@@ -69,5 +71,6 @@ def _merge_span(annotations: list[Annotation], span: Annotation) -> None:
     if other := next((item for item in annotations if item.id == span.id), None):
         annotations.remove(other)
         detectors = tuple(dict.fromkeys(other.detectors + span.detectors))
-        span = replace(span, detectors=detectors, start=min(span.start, other.start))
+        end = span.end and other.end and max(span.end, other.end)
+        span = replace(span, detectors=detectors, start=min(span.start, other.start), end=end)
     annotations.append(span)
