@@ -17,6 +17,7 @@ DOCUMENT_NAMES = (  # in the order of their writing: an approval precedes the ma
     "region.toml",
     "sources.toml",
 )
+PUBLIC_NAMES = ("card.toml", "region.toml")
 CACHE_DIRECTORY = ".shared"
 CACHE_VERSION_FILE = ".shared-version.json"  # written after the cache, which it puts in use
 

@@ -5,10 +5,13 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from splitcast.errors import InputError, ReplicaUnavailableError, StorageError
-from splitcast.region.documents import DOCUMENT_NAMES, get_document_directory, has_document_cache
+from splitcast.region.documents import (
+    DOCUMENT_NAMES,
+    PUBLIC_NAMES,
+    get_document_directory,
+    has_document_cache,
+)
 from splitcast.region.files import PRIVATE_MODE, PUBLIC_MODE, lock_file, replace_file
-from splitcast.region.manifest_file import MANIFEST_FILE
-from splitcast.region.membership import CARD_FILE
 from splitcast.region.site_configuration import IDENTITY_FILE, read_settings, write_settings
 
 
@@ -29,7 +32,7 @@ def copy_cached_documents(directory: Path, destination: Path) -> None:
     """Write the documents of the replica in `directory` as a site without replicas has them."""
     for name in DOCUMENT_NAMES:
         if (path := get_document_directory(directory) / name).exists():
-            mode = PUBLIC_MODE if name in (MANIFEST_FILE, CARD_FILE) else PRIVATE_MODE
+            mode = PUBLIC_MODE if name in PUBLIC_NAMES else PRIVATE_MODE
             replace_file(destination / name, path.read_bytes(), mode)
         else:
             (destination / name).unlink(missing_ok=True)

@@ -15,7 +15,7 @@ from splitcast.engine.model_settings import parse_model_settings
 from splitcast.errors import InputError
 from splitcast.region.approval import read_joined_parameters
 from splitcast.region.certificates import read_certificate
-from splitcast.region.documents import DOCUMENT_NAMES, get_document_directory
+from splitcast.region.documents import DOCUMENT_NAMES, PUBLIC_NAMES, get_document_directory
 from splitcast.region.files import PRIVATE_MODE, PUBLIC_MODE, replace_file
 from splitcast.region.manifest_file import MANIFEST_FILE
 from splitcast.region.membership import CARD_FILE, read_card
@@ -96,7 +96,7 @@ def apply_document(
                 f". Repeat your edit in the output of `splitcast site settings {directory} {name}`,"
                 " or pass --overwrite to make all of these changes:\n  " + "\n  ".join(changes)
             )
-        mode = PUBLIC_MODE if name in (MANIFEST_FILE, CARD_FILE) else PRIVATE_MODE
+        mode = PUBLIC_MODE if name in PUBLIC_NAMES else PRIVATE_MODE
         replace_file(files / name, complete, mode)
         return changes
 
