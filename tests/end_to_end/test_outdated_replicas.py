@@ -526,7 +526,8 @@ def test_rotated_token_reads_no_status_at_a_replica_without_a_majority(site):
     )
 
 
-def test_site_that_runs_an_earlier_release_gets_no_replica(tmp_path):
+@pytest.mark.parametrize("is_empty", [False, True])
+def test_site_that_runs_an_earlier_release_gets_no_replica(tmp_path, is_empty):
     directory = create_two_site_region(tmp_path) / "sites/a"
     options = "--host", "127.0.0.1", "--base-port", reserve_ports(4)
     with (
@@ -534,6 +535,8 @@ def test_site_that_runs_an_earlier_release_gets_no_replica(tmp_path):
         store.open_records(False) as records,
     ):
         records.transaction.put(b"m", add_checksum(msgpack.encode(Metadata(3, 60, version=0))))
+    if is_empty:
+        shutil.rmtree(directory / "state/readings")
     with lock_site_directory(directory):
         result = run_command("replica", "add", directory, tmp_path / "r2", *options, check=False)
     assert read_replica_settings(directory) is None

@@ -13,6 +13,7 @@ from splitcast.storage.commit_marker import CommitMarker
 from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.records import CHUNK_PREFIX
+from splitcast.storage.store_format import convert_format
 from splitcast.storage.writer_process import WriterProcess
 from tests.support.readings import START, create_block, get_cells
 
@@ -162,8 +163,9 @@ def test_writer_process_reports_a_failure_at_opening_without_a_traceback(tmp_pat
         closing(CommitMarker(store.environment.directory)) as marker,
         lock_site_directory(tmp_path),
     ):
+        convert_format(store)  # as the running site has
         marker.write_id(9)
-        with pytest.raises(CorruptStoreError, match="0 of 9 confirmed commits"):
+        with pytest.raises(CorruptStoreError, match="1 of 9 confirmed commits"):
             writer.apply_operation(plan_post(create_block([0], flow=1)))
     assert capfd.readouterr().err == ""
 
