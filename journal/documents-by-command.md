@@ -43,3 +43,11 @@ undone. Such an edit is queued, and proposed once as a compare-and-set of its ke
 
 A site whose replicas are all stopped can no longer be changed, so `site apply` validates a document as a start would. The comments in `site.toml` are lost
 at the first `replica add`. An edit of `.shared/` by root can take effect at that replica until the next scan, except for tokens and blocks.
+
+## Checks
+
+`python -m verification.commands DIR` now also applies printed copies while other commands outdate them. In 12 faults, 9 of 65 copies applied, and none of
+72,488 answers contradicted a successful command.
+
+Moving the documents made one neighboring fault worse: `replica add` on a running 0.6.0 site with an empty store passed the check of the store's format,
+and took that site's files away. A site now writes its format at its start, and an empty store counts as one of an earlier release.
