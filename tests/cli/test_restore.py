@@ -117,11 +117,23 @@ def test_deletions_of_the_backup_are_listed_as_commands(site, tmp_path):
     result = invoke_site_command("restore", old_site, tmp_path / "backup.zip")
     assert (result.exit_code, export_readings(old_site)) == (1, stored)
     assert [" ".join(command[2:8]) for command in list_remedies(old_site, result.output)] == [
-        "--start 2024-03-14T08:10:00Z --end 2024-03-14T09:40:00Z --detectors a,b",
-        "--start 2024-03-14T09:41:00Z --end 2024-03-14T11:00:00Z --detectors a,b",
+        '--start 2024-03-14T08:10:00Z --end 2024-03-14T09:40:00Z --detectors "a","b"',
+        '--start 2024-03-14T09:41:00Z --end 2024-03-14T11:00:00Z --detectors "a","b"',
     ]
     run_remedies(old_site, result.output)
     assert export_readings(old_site) == export_readings(site)
+
+
+def test_deletion_command_quotes_a_detector_id_with_a_comma(site, tmp_path):
+    expected = export_readings(site)
+    with closing(ReadingStore(site / "state", 60)) as store:
+        store.write_block(create_block([200], ["a,b", 'c"'], flow=7), imported=True)
+        store.write_block(create_block([200], flow=7), imported=True)
+    old_site = shutil.copytree(site, tmp_path / "old")
+    invoke_command("delete", site, "--detectors", '"a,b","c"""', "--yes")
+    invoke_command("backup", site, tmp_path / "backup.zip")
+    run_remedies(old_site, invoke_site_command("restore", old_site, tmp_path / "backup.zip").output)
+    assert export_readings(old_site) == expected + "2024-03-14T11:20:00Z,a,7,,\n"
 
 
 def test_restore_names_a_loss_and_stops_without_consent(site, tmp_path):

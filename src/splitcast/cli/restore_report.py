@@ -157,8 +157,9 @@ class _DeletionSpans:
     def format_commands(self, site_directory: Path) -> list[str]:
         detector_ids = defaultdict(list)
         for detector_id, spans in self._spans.items():
+            quoted_id = '"{}"'.format(detector_id.replace('"', '""'))  # an id may have a comma
             for start, end in spans:
-                detector_ids[start, end].append(detector_id)
+                detector_ids[start, end].append(quoted_id)
         return [
             shlex.join(
                 [
