@@ -66,9 +66,13 @@ def wait_until_joint(clients: list[SiteClient]) -> None:
 
 
 def check_mixed_edges(
-    checks: Checks, clients: list[SiteClient], upgraded: set[str], old: Installation
+    checks: Checks,
+    clients: list[SiteClient],
+    upgraded: set[str],
+    old: Installation,
+    new: Installation,
 ) -> None:
-    """Each site must serve and train, use exactly its own version's neighbors, and say why."""
+    """Each site must train with exactly the neighbors of its wire version, and name the others."""
     time.sleep(MIXED_DURATION_S / 2)
     earlier = [client.get_json("/v1/status") for client in clients]
     time.sleep(MIXED_DURATION_S / 2)
@@ -78,7 +82,7 @@ def check_mixed_edges(
         label = f"{client.site_id} with {sorted(upgraded)} upgraded"
         checks.expect(status["update_count"] > before["update_count"], f"{label} trains")
         for name, neighbor in status["neighbors"].items():
-            is_mixed = is_new != (name in upgraded)
+            is_mixed = is_new != (name in upgraded) and old.wire_version != new.wire_version
             checks.expect(
                 (name in forecast["missing_neighbors"]) == is_mixed,
                 f"{label} {'omits' if is_mixed else 'uses'} {name}",
@@ -88,6 +92,13 @@ def check_mixed_edges(
                 has_cause = is_new or old.version != FIRST_VERSION
                 cause = "version_mismatch" if has_cause else "manifest_mismatch"
                 checks.expect(neighbor["connection"] == cause, f"{label} names {cause}", neighbor)
+            else:
+                counts = [x["neighbors"][name]["gradients_applied"] for x in (before, status)]
+                checks.expect(
+                    neighbor["connection"] == "connected" and counts[0] < counts[1],
+                    f"{label} applies the gradients of {name}",
+                    (counts, neighbor),
+                )
 
 
 def upgrade_sites(checks, clients, old, new, restart_site) -> None:
@@ -106,7 +117,7 @@ def upgrade_sites(checks, clients, old, new, restart_site) -> None:
             restart_site(client)
             wait_until(client.get_mode, description=f"{client.site_id} does not serve")
             upgraded.add(client.site_id)
-            check_mixed_edges(checks, clients, upgraded, old)
+            check_mixed_edges(checks, clients, upgraded, old, new)
     for client in clients:
         name = client.site_id
         lost_fields = old_fields[name] - list_fields(client)

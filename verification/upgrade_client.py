@@ -42,6 +42,12 @@ class Installation:
     def version(self) -> str:
         return self.run_command("--version").split()[-1]
 
+    @cached_property
+    def wire_version(self) -> int:
+        """Sites connect only to neighbors with the same one."""
+        script = "from splitcast.protocol.messages import WIRE_VERSION; print(WIRE_VERSION)"
+        return int(subprocess.check_output([self.checkout / ".venv/bin/python", "-Bc", script]))
+
     def _open_process(self, arguments: str, **options) -> subprocess.Popen:
         command = [self.checkout / ".venv/bin/python", "-m", "splitcast", *shlex.split(arguments)]
         environment = os.environ | {"PYTHONDONTWRITEBYTECODE": "1"}
