@@ -227,7 +227,7 @@ def test_interrupted_restore_keeps_the_posts_between_its_operations(
 ):
     generator = random.Random(seed)
     own, saved, path, _ = create_histories(sites, tmp_path, monkeypatch, generator, seed % 2)
-    write_operation = ReadingEditor.writer
+    write_operation, last_operations = ReadingEditor.writer, []
 
     def post_and_write(editor, operation):
         own.post_readings(editor.store)
@@ -236,7 +236,8 @@ def test_interrupted_restore_keeps_the_posts_between_its_operations(
         for quantity in QUANTITIES:
             after = get_cells(*editor.store.read_blocks(), quantity=quantity)
             assert get_cells(*blocks, quantity=quantity).items() <= after.items()
-        if generator.random() < 0.3 and not operation.is_last:  # that one ends the change
+        last_operations.extend([operation] * operation.is_last)
+        if generator.random() < 0.3:
             raise InputError("interrupted")
         return result
 
@@ -253,7 +254,9 @@ def test_interrupted_restore_keeps_the_posts_between_its_operations(
     assert reported == select_readings(saved, {x[:2] for x in saved if after.get(x) != saved[x]})
     with open_store(own.site) as store:
         changes = [item for item in store.list_changes() if item.description.startswith("restore")]
-    assert [change.is_unfinished for change in changes] in ([], [False])
+    # A repetition continues an unfinished change. After a finished one, it may find new gaps.
+    assert {change.change_id for change in changes} == {x.change_id for x in last_operations}
+    assert len(changes) == len(last_operations) and not any(x.is_unfinished for x in changes)
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
