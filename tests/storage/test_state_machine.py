@@ -443,7 +443,7 @@ def test_restored_screening_requests_a_reload_even_after_a_rewrite(store):
     post_block(store, create_block([0], flow=1))
     revert_change(store, post_block(store, create_block([0], flow=2)).change_id)
     version = store.get_rewrite_version()
-    store.apply_operation(MergeRecords(time=START, stamp=0, screening=b"saved"))
+    store.apply_operation(MergeRecords(time=START, screening=b"saved"))
     assert store.get_rewrite_version() > version
 
 

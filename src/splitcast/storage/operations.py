@@ -184,7 +184,6 @@ class ExpireReadings(_Operation, frozen=True, kw_only=True, tag="ExpireReadings"
 class MergeRecords(_Operation, frozen=True, kw_only=True, tag="MergeRecords"):
     """Ends a restore."""
 
-    stamp: int = 0  # unused
     screening: bytes | None = None  # the site reloads its history, with this snapshot if not empty
     screening_part: bytes = b""  # of a snapshot that exceeds one operation; `screening` is its last
     screening_index: int = 0  # the number of earlier parts

@@ -352,7 +352,7 @@ def _plan_screening(snapshot: bytes) -> Iterator[MergeRecords]:
     offsets = range(0, len(snapshot), MAX_SHARED_SCREENING_BYTES)
     for index, offset in enumerate(offsets):
         part = snapshot[offset : offset + MAX_SHARED_SCREENING_BYTES]
-        operation = MergeRecords(time=time.time(), stamp=0, screening_index=index)
+        operation = MergeRecords(time=time.time(), screening_index=index)
         is_last = offset == offsets[-1]
         yield (
             replace(operation, screening=part)
