@@ -18,7 +18,7 @@ from splitcast.region.files import read_toml, write_toml
 from splitcast.region.manifest import Quantity
 from splitcast.region.site_configuration import SOURCES_FILE
 
-SOURCE_VERSION = 1
+SOURCE_VERSION = 2
 MAX_PERIOD_S = 86_400
 MAX_DECLARED_DELAY_S = 3500  # a row that may be an hour late fits both passes of that hour
 NAME_PATTERN = re.compile(r"[A-Za-z0-9_-]{1,64}")

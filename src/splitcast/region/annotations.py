@@ -14,7 +14,7 @@ from splitcast.region.documents import get_document_directory
 from splitcast.region.files import read_toml
 
 ANNOTATIONS_FILE = "annotations.toml"
-ANNOTATIONS_VERSION = 1
+ANNOTATIONS_VERSION = 2
 MAX_ANNOTATIONS = 1000
 
 Kind = Literal["confirmed_level", "closure", "event", "unknown_period"]

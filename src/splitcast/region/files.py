@@ -79,13 +79,14 @@ def read_toml(
     /,
     **defaults: object,
 ) -> Document:
+    """Read any format up to `format_version`, since each has only added keys or values."""
     try:
         # rtoml is 7 times faster than tomllib, but keeps CRLF in strings such as certificates.
         document = rtoml.loads(decode_text(path.read_bytes(), str(path)).replace("\r\n", "\n"))
-        if document.get("format_version", format_version) != format_version:
+        if document.get("format_version", 1) not in range(1, format_version + 1):
             raise InputError(
                 f"{path} has format_version {document['format_version']}; "
-                f"this version of splitcast reads format_version {format_version}"
+                f"this version of splitcast reads up to format_version {format_version}"
             )
         document = {key: value for key, value in document.items() if key not in obsolete_keys}
         # rtoml's datetimes have a tzinfo that cannot be pickled, so they are converted from text.
