@@ -9,6 +9,8 @@ from playwright.sync_api import expect
 
 from splitcast.api import responses
 from splitcast.ingest.timestamps import format_timestamp
+from splitcast.region.annotations import ANNOTATIONS_FILE
+from splitcast.region.unknown_periods import Span, add_spans
 from tests.support.api import OPERATOR_TOKEN, READ_TOKEN, encode_request
 from tests.support.archive import ArchivingSite
 from tests.support.browser import open_page
@@ -227,3 +229,15 @@ def test_present_of_a_live_region_is_the_clock_of_the_site(api, url, page, monke
     assert [end.timestamp() for *_, end in list_periods(api)] == [ORIGIN + 1500]
     page.get_by_role("button", name="Declare").first.click()
     expect(page.locator("#declaration [name=start]")).to_have_value("2024-01-08T08:56")
+
+
+def test_open_span_of_an_unknown_period_is_shown_and_can_be_restored(api, url, page):
+    content = add_spans(b"", "finer", {"b": Span(ORIGIN - 1800, None)})
+    (api.backend.configuration.directory / ANNOTATIONS_FILE).write_bytes(content)
+    before = list_periods(api)
+    page.goto(f"{url}#token={OPERATOR_TOKEN}&detector=b")
+    expect(page.get_by_text("Forecasts do not use these readings.")).to_be_visible()
+    click_button(page, "Cancel")
+    click_button(page, "Undo")
+    expect(page.locator("#annotation-result")).to_contain_text("Restored for Ring north")
+    assert list_periods(api) == before

@@ -77,11 +77,11 @@ class CsvEncoder:
     ) -> bytes:
         """Return a row per time. `columns` has each column's values by the time they are for."""
         annotations = [
-            (item.start.timestamp(), item.end.timestamp(), item)
+            (item.start.timestamp(), item.end.timestamp() if item.end else math.inf, item)
             for item in read_annotations(
                 self._configuration.directory, self._configuration.detector_aliases
             )
-            if item.end and detector_id in item.detectors
+            if item.kind != "confirmed_level" and detector_id in item.detectors
         ]
         header = ["timestamp", "local_time", "detector_id", "name", *columns, "unit"]
         header += ["suspect", "annotation", "note", "unscreened"]

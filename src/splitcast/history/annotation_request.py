@@ -81,9 +81,9 @@ def plan_annotation(
         starts = [(max(key, window_start), names) for key, names in sorted(groups.items())]
     else:
         start = start or now
-        if not detectors or end is None:
+        if not detectors or (end is None and request.kind != "unknown_period"):
             raise InputError(f"a planned {request.kind} needs detectors and an end")
-        if end <= start:
+        if end and end <= start:
             raise InputError(f"end {end.isoformat()} is not after start {start.isoformat()}")
         starts = [(start, detectors)]
     annotations = []

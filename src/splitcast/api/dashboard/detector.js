@@ -259,7 +259,9 @@ export class DetectorPanel {
       upper: buildCurrentLine("upper"),
       typical: [...markGaps(pastTypical, maxStepS), ...buildCurrentLine("typical")],
     };
-    const periods = annotations.filter(({ detectors, end }) => end && detectors.includes(id));
+    const periods = annotations.filter(
+      ({ kind, detectors }) => kind !== "confirmed_level" && detectors.includes(id),
+    );
     const spans = [
       ...listFlaggedSpans(entries, forecast.interval_s, this.#view.isOperator),
       ...(series?.suspect_spans ?? []).map(([start, end, cause]) => [
@@ -273,7 +275,8 @@ export class DetectorPanel {
           describeAnnotation(item, formatter),
           ANNOTATION_KINDS[item.kind],
         ];
-        return [item.start, item.end, text, item.kind, label];
+        const color = item.kind === "unknown_period" ? "suspect" : item.kind;
+        return [item.start, item.end ?? origin, text, color, label];
       }),
     ];
     getElement("chart").classList.toggle("empty", origin <= 0);

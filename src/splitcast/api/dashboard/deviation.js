@@ -16,7 +16,9 @@ function computeMedian(values) {
 // The annotations of the next day by detector id, from a list that is ordered by start.
 function groupAnnotations(annotations, origin) {
   const groups = new Map();
-  for (const item of annotations.filter(({ start, end }) => end > origin && start < origin + DAY_S))
+  const isCurrent = ({ kind, start, end }) =>
+    kind !== "confirmed_level" && (end ?? Infinity) > origin && start < origin + DAY_S;
+  for (const item of annotations.filter(isCurrent))
     for (const id of item.detectors) groups.set(id, [...(groups.get(id) ?? []), item]);
   return groups;
 }
