@@ -42,6 +42,7 @@ def run_splitcast(arguments: list, cpus: list[int], log_path: Path) -> Iterator[
             yield process
         finally:
             process.terminate()
+            process.wait()  # after an interrupt, Popen itself would not wait for the sites to stop
 
 
 def create_region(directory: Path, options: list, cpus: list[int], log_path: Path) -> float:
@@ -108,7 +109,7 @@ def run_synthetic_feed(directory: Path, cpus: list[int], log_path: Path) -> Iter
 def read_last_log_lines(directory: Path, site_ids: list[str]) -> list[str]:
     paths = {site_id: directory / "logs" / f"{site_id}.log" for site_id in site_ids}
     return [
-        f"{site_id} is not running; its log ends with: {line}"
+        f"{site_id} is not serving; its log ends with: {line}"
         for site_id, path in paths.items()
         for line in path.read_text().splitlines()[-1:] or ["nothing"]
     ]

@@ -35,7 +35,7 @@ SERVICE_LEVEL = [
         FRESHNESS_LIMIT_S,
     ),
     Row("violations of P3-P5 in responses", "violation_count", "{:.0f}", "<=", 0),
-    Row("sites that are not running", "failed_site_count", "{:,}", "<=", 0),
+    Row("sites that are not serving", "failed_site_count", "{:,}", "<=", 0),
 ]
 NATIONAL_SERVICE_LEVEL = [
     *(row for row in SERVICE_LEVEL if row.key not in ("gradient_fraction", "violation_count")),
@@ -64,7 +64,7 @@ SECTIONS = {
     ],
     "Feed": [
         Row("posts", "post_count", "{:,}"),
-        Row("of these, to the hub", "hub_posts_per_min", "{:.0f}/min"),
+        Row("accepted by the hub", "hub_posts_per_min", "{:.0f}/min"),
         Row("slowest post", "max_post_s", "{:.2f} s"),
     ],
     "Training": [

@@ -213,7 +213,7 @@ def test_hub_that_never_starts_is_a_reported_failure():
         figures = run_small_load(base_port)
 
     assert figures["failed_site_ids"] == [layout.hub_id]
-    assert figures["notes"][0].startswith(f"{layout.hub_id} is not running")
+    assert figures["notes"][0].startswith(f"{layout.hub_id} is not serving")
     assert figures["all_joint_s"] is None
     assert figures["error_fraction"] > 0.3
     assert figures["p99_ms"] == 30_000

@@ -1,11 +1,13 @@
 """The generator against a scripted HTTP server: it must flag each kind of wrong response."""
 
 import json
+import re
 import socket
 import threading
 from dataclasses import replace
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import count
+from pathlib import Path
 from urllib.parse import parse_qs, urlsplit
 
 import numpy as np
@@ -194,6 +196,13 @@ def test_last_detector_and_last_neighbor_of_a_hub_are_checked(tmp_path):
         assert set(rows["defects"]) == {expected_defect}
         assert set(rows["has_optional_detector"]) == {site_id != "hub_without_optional"}
         assert set(rows["further_neighbor_lag"]) == {4 if site_id == "hub_stale" else 2}
+
+
+def test_verification_imports_no_benchmark():
+    paths = list((Path(__file__).parents[2] / "verification").rglob("*.py"))
+    pattern = re.compile(r"^\s*(from|import) benchmarks", re.MULTILINE)
+    assert paths
+    assert [path for path in paths if pattern.search(path.read_text())] == []
 
 
 def test_hottest_of_400_sites_gets_15_percent():

@@ -49,11 +49,12 @@ class ForecastCheck {
       return expected == '0' ? actual >= '0' && actual <= '9' : actual == expected;
     };
     if (!std::ranges::equal(text, PATTERN, matches)) throw JsonError();
-    auto read_pair = [&](size_t offset) { return 10 * (text[offset] - '0') + text[offset + 1] - '0'; };
+    auto read_pair = [&](size_t index) { return 10 * (text[index] - '0') + text[index + 1] - '0'; };
     year_month_day date = year(100 * read_pair(0) + read_pair(2)) / read_pair(5) / read_pair(8);
     int hour = read_pair(11), minute = read_pair(14), second = read_pair(17);
     if (!date.ok() || hour > 23 || minute > 59 || second > 59) throw JsonError();
-    return sys_seconds(sys_days(date)).time_since_epoch().count() + 3600 * hour + 60 * minute + second;
+    int64_t day_count = sys_days(date).time_since_epoch().count();
+    return 86400 * day_count + 3600 * hour + 60 * minute + second;
   }
 
   void flag_unless(bool condition, Defect defect) {

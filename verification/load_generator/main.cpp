@@ -26,16 +26,19 @@ class Generator {
     site_distribution = {weights.begin(), weights.end()};
   }
 
-  // Waits until plan.start_at or, if that is 0, until the pools of all reachable sites are full.
+  // Waits until plan.start_at or, if that is 0, until the pools of all reachable sites are full or
+  // the number of connections has not grown for CONNECT_PHASE_US.
   void open_connections() {
-    size_t pool_size = 0;
-    for (auto& site : plan.sites) pool_size = std::max(pool_size, site.connection_count);
-    int64_t timeout_us =
-        CONNECT_PHASE_US + pool_size * MAINTENANCE_PERIOD_US / SiteClient::MAX_CONCURRENT_CONNECTS;
-    int64_t deadline_us = plan.start_at ? plan.start_at * 1e6 : get_time_us() + timeout_us;
+    int64_t deadline_us = plan.start_at ? plan.start_at * 1e6 : get_time_us() + CONNECT_PHASE_US;
+    size_t highest_count = 0;
     while (!interrupted && get_time_us() < deadline_us &&
-           (plan.start_at || std::ranges::any_of(clients, &SiteClient::is_connecting)))
+           (plan.start_at || std::ranges::any_of(clients, &SiteClient::is_connecting))) {
       process_events(deadline_us);
+      size_t count = 0;
+      for (auto& client : clients) count += client.count_open_connections();
+      if (count > highest_count && !plan.start_at) deadline_us = get_time_us() + CONNECT_PHASE_US;
+      highest_count = std::max(highest_count, count);
+    }
   }
 
   // All processes of a run start together, however long each took to connect.
@@ -46,6 +49,7 @@ class Generator {
 
   void send_requests() {
     maintenance_period_us = MAINTENANCE_PERIOD_US;
+    for (auto& client : clients) client.end_connect_phase();
     min_connection_counts.assign(clients.size(), SIZE_MAX);
     for (size_t index = 0; index < clients.size(); ++index) sample_connection_count(index);
     const int64_t start_us = get_time_us(), end_us = start_us + plan.duration_s * 1e6;

@@ -74,6 +74,8 @@ class SiteClient {
     });
   }
 
+  void end_connect_phase() { handshake_timeout_us = timeout_us; }
+
   // The connections that are established now, to all replicas.
   size_t count_open_connections() const {
     size_t count = 0;
@@ -160,7 +162,8 @@ class SiteClient {
     Connection& connection = *pool.closed.back();
     pool.closed.pop_back();
     connection.state = Connection::CONNECTING;
-    connection.deadline_us = get_time_us() + timeout_us;
+    connection.deadline_us =
+        get_time_us() + (pool.replica.uses_tls ? handshake_timeout_us : timeout_us);
     connection.has_request = request;
     if (request) connection.request = *request;
     ++pool.connecting_count;
@@ -272,6 +275,8 @@ class SiteClient {
   const SitePlan& site;
   const uint16_t site_index;
   const int64_t timeout_us;
+  // All pools fill at once at first. Abandoning their slow handshakes would only add more of them.
+  int64_t handshake_timeout_us = std::max<int64_t>(timeout_us, 10'000'000);
   const bool retries;
   const int epoll;
   RecordWriter& writer;

@@ -291,7 +291,7 @@ class NationalScenario(Scenario):
             ),
             default=math.inf,
         )
-        hub_posts = [post for post in posts if post.site_id == self._layout.hub_id]
+        hub_posts = [x for x in posts if x.site_id == self._layout.hub_id and not x.error]
         return {
             "post_count": len(posts),
             "failed_post_count": sum(bool(post.error) for post in posts),
