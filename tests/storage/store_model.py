@@ -26,7 +26,6 @@ class Write(NamedTuple):
     cell: tuple[int, str]  # minute and detector
     offset_s: int | None  # of a part
     value: float | None  # None deletes
-    is_post: bool = False
 
 
 def replay_writes(writes):
@@ -65,14 +64,6 @@ class Model:
 
     def get_parts(self):
         return replay_writes(self.list_active_writes())[1]
-
-    def is_posted(self, write):
-        """Return whether a post wrote that value, and only equal imports have followed."""
-        key = write.cell, write.offset_s
-        for item in sorted(self.list_active_writes(), key=lambda item: -item.order):
-            if (item.cell, item.offset_s) == key and (item.is_post or item.value != write.value):
-                return item.value == write.value
-        return False
 
     def find_replaced_values(self, change_ids):
         """Return what `change_ids` replaced, where their value stays without them."""
@@ -174,7 +165,7 @@ class Scenario:
         result = self._run_plan(self._planner.plan_import([build_content(values)], "f", overwrite))
         self.history[-1] += [values, overwrite, result.change_id]
         writes = [Write(len(self.history), result.change_id, *x, values[x]) for x in values]
-        if not overwrite:  # it changes no reading and no posted part
+        if not overwrite:  # it changes no reading and no valid part
             kept = {
                 cell for cell, _ in model.get_values().items() - model.get_values(writes).items()
             }
@@ -182,7 +173,7 @@ class Scenario:
                 cell
                 for cell, parts in model.get_parts().items()
                 for offset_s, part in parts.items()
-                if model.is_posted(part) and values.get((cell, offset_s), part.value) != part.value
+                if values.get((cell, offset_s), part.value) != part.value
             }
             writes = [write for write in writes if write.cell not in kept]
         model.writes += writes
@@ -253,7 +244,7 @@ class Scenario:
         result = self._send_post(values, key, row_count)
         self._requests += [(key, values, row_count, order, result)] * bool(key)
         before, parts = model.get_values(), model.get_parts()
-        writes = [Write(order, None, *x, values[x], is_post=True) for x in values]
+        writes = [Write(order, None, *x, values[x]) for x in values]
         overwritten_count = len(before.items() - model.get_values(writes).items())
         assert result.overwritten == overwritten_count, self.history
         assert result.existing == len(before.keys() & {cell for cell, _ in values})

@@ -216,3 +216,16 @@ def test_undo_removes_a_repeated_value_that_equals_the_sum_of_invalid_parts(crea
     run_operations(store.apply_operation, planner.plan_reversal(changes, True))
     run_operations(store.apply_operation, planner.plan_repetition_reversal(changes))
     assert read_values(store)[0][0, "a"] == 0
+
+
+def test_import_without_overwrite_keeps_an_imported_part(create_store):
+    def import_parts(flows):
+        parts = ReadingParts(30, create_flows({(START + x, "a"): flows[x] for x in flows}))
+        operations = ChangePlanner(store, 1).plan_import([parts], "file", overwrite=False)
+        return run_operations(store.apply_operation, operations)
+
+    store = create_store()
+    import_parts({0: 2})
+    assert import_parts({0: 3}).kept == 1
+    assert import_parts({0: 2, 30: 5}).kept == 0
+    assert read_values(store)[0] == {(0, "a"): 7}

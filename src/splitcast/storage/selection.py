@@ -14,14 +14,7 @@ from splitcast.storage.layers import (
     merge_contents,
     select_valid_cells,
 )
-from splitcast.storage.stamps import (
-    NO_STAMP,
-    POST_BIT,
-    Mask,
-    StampedBlock,
-    decode_chunk,
-    encode_chunk,
-)
+from splitcast.storage.stamps import NO_STAMP, Mask, StampedBlock, decode_chunk, encode_chunk
 
 Masks = dict[Quantity, Mask]
 
@@ -97,16 +90,15 @@ def remove_overwriting_cells(
 def remove_overwriting_parts(
     new_layers: list[Layer], layers: Sequence[Layer], interval_s: int
 ) -> tuple[list[Layer], int]:
-    """Remove and count the readings whose parts contradict a valid posted part."""
+    """Remove and count the readings whose parts contradict a valid stored part."""
     counts = []
 
     def compute_masks(block: StampedBlock, period_s: int) -> Masks:
         stored = select_valid_cells(layers if period_s else (), period_s, interval_s)
         stored = stored.align_cells(block)
         is_different = np.zeros_like(find_readings(block))
-        for key, stamps in stored.stamps.items():
-            is_posted = stamps & POST_BIT != 0
-            is_different |= is_posted & (np.abs(stored.values[key] - block.get_values(key)) > 0)
+        for key, values in stored.values.items():
+            is_different |= np.abs(values - block.get_values(key)) > 0
         _, starts, rows = np.unique(
             block.timestamps // interval_s, return_index=True, return_inverse=True
         )

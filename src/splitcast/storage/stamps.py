@@ -28,7 +28,7 @@ from splitcast.storage.chunks import (
 
 STAMP_STEP = 1 << 18  # leaves room for posts that arrived earlier and are stored later
 MAX_TIME_STAMP = 1 << 62
-POST_BIT = 1
+POST_BIT = 1  # release 0.6.0 also set it on an imported value that equaled a posted one
 NO_STAMP = -1
 RUN = np.dtype([("count", "<u4"), ("stamp", "<i8")])
 
@@ -135,10 +135,7 @@ def encode_chunk(block: StampedBlock, imported: bool = False) -> Chunk | None:
 
 
 def merge_newest(chunks: Sequence[Chunk]) -> Chunk:
-    """Return the union of `chunks`. In each cell, the first value with the highest stamp wins.
-
-    It counts as posted if it replaces an equal value that was.
-    """
+    """Return the union of `chunks`. In each cell, the first value with the highest stamp wins."""
     if len(chunks) == 1:
         return chunks[0]
     if are_consecutive(chunks):
@@ -158,10 +155,9 @@ def merge_newest(chunks: Sequence[Chunk]) -> Chunk:
         for quantity, new_values in block.values.items():
             values = merged.values[quantity] = merged.get_values(quantity)
             stamps = merged.stamps[quantity] = merged.get_stamps(quantity)
-            old_values, old, new = values[cells], stamps[cells], block.stamps[quantity]
-            post_bits = (old | new) & POST_BIT & (old_values == new_values)
-            values[cells] = np.where(new > old, new_values, old_values)
-            stamps[cells] = np.maximum(old, new) | post_bits
+            old, new = stamps[cells], block.stamps[quantity]
+            values[cells] = np.where(new > old, new_values, values[cells])
+            stamps[cells] = np.maximum(old, new)
     chunk = encode_chunk(merged, any(each.imported for each in chunks))
     return chunk or chunks[0]
 
