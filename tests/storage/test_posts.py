@@ -107,3 +107,44 @@ def test_repetition_completes_an_interrupted_post_and_keeps_corrections(
         store.write_block(create_block([0, 2], flow=7), imported=False)
         assert PostWriter(store.apply_operation, 60).store_post(contents, key, 0).is_superseded
         assert list(get_cells(*store.read_blocks()).values()) == [7, 1, 7, 1]
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_value_under_a_delayed_post_and_a_later_change_can_be_brought_back(
+    tmp_path, monkeypatch, is_interrupted, is_deleted
+):
+    def split_flows(flows):
+        block = create_flows({(START + 60 * minute, "a"): flows[minute] for minute in flows})
+        return list(posts.split_contents([block], 60))
+
+    monkeypatch.setattr(posts, "MAX_OPERATION_ROW_COUNT", 1 if is_interrupted else 2)
+    with closing(ReadingStore(tmp_path, 60)) as store:
+        writer, planner = PostWriter(store.apply_operation, 60), ChangePlanner(store, 1)
+        delayed, key = split_flows({0: 5, 1: 20}), posts.RequestKey("key")
+        writer.store_post(split_flows({1: 10}), None, 0)
+        if is_interrupted:
+            store.apply_operation(posts.plan_request(delayed, key)[0])
+        writer.store_post(split_flows({2 if is_deleted else 1: 30}), None, 2)
+        if is_deleted:
+            run_operations(store.apply_operation, planner.plan_deletion(START + 60, None, None))
+        writer.store_post(delayed, key, 1)
+        assert get_cells(*store.read_blocks()).get((1, "a")) == (None if is_deleted else 30)
+        run_operations(store.apply_operation, planner.plan_reversal(store.list_changes(), True))
+        assert get_cells(*store.read_blocks())[1, "a"] == 10
+
+
+def test_undo_of_a_split_post_brings_back_parts_with_the_same_sum(tmp_path, monkeypatch):
+    def post_parts(flows):
+        parts = ReadingParts(30, create_flows({(START + x, "a"): flows[x] for x in flows}))
+        writer.store_post(list(posts.split_contents([parts], 60)), None, 0)
+
+    monkeypatch.setattr(posts, "MAX_OPERATION_ROW_COUNT", 2)
+    with closing(ReadingStore(tmp_path, 60)) as store:
+        writer = PostWriter(store.apply_operation, 60)
+        post_parts({0: 1, 30: 9, 60: 1, 90: 1})
+        post_parts({0: 5, 30: 5, 60: 2, 90: 2})
+        undo = ChangePlanner(store, 1).plan_reversal(store.list_changes(), True)
+        run_operations(store.apply_operation, undo)
+        post_parts({0: 2})
+        assert get_cells(*store.read_blocks()) == {(0, "a"): 11, (1, "a"): 2}

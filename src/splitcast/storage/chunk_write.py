@@ -30,7 +30,7 @@ from splitcast.storage.operations import OperationResult
 from splitcast.storage.parts import mark_intervals
 from splitcast.storage.records import Records, Revision, is_revision_id
 from splitcast.storage.repetitions import select_covered_cells
-from splitcast.storage.selection import select_layers, split_unchanged_cells
+from splitcast.storage.selection import is_superseded, select_layers, split_unchanged_cells
 from splitcast.storage.stamps import (
     decode_chunk,
     encode_chunk,
@@ -82,6 +82,15 @@ class ChunkWrite:
             self._write_revision(Revision(self._index, change_id, own))
             own = _set_change_id(own, REVISIONS_ID)
         self._write_chunk(self.merged, combine_layers([*self.layers, *own, *final], interval_s))
+
+    def is_superseded(self) -> bool:
+        """Return whether a write with a later stamp hides a cell of the new layers."""
+        layers, interval_s = [*self.layers, *self.new_layers], self._records.interval_s
+        return any(
+            is_superseded(layer, layers, self.merged, interval_s)
+            for layer in self.new_layers
+            if layer.period_s >= 0
+        )
 
     def has_change(self, change_ids: set[str]) -> bool:
         names = self._records.list_revision_names(self._index)

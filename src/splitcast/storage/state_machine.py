@@ -294,16 +294,20 @@ class StateMachine:
         result: OperationResult,
         is_legacy: bool,
     ) -> Change | None:
-        """A split post needs a change from its first addition, since a later part may overwrite.
+        """A split post needs a change from its first addition or part: the rest may overwrite.
 
         It extends no change that was ever reverted, since a reversal may be in progress.
+        A delayed post may replace a value beneath a later write, which `overwritten` omits.
         """
-        is_listed, now = bool(result.overwritten), operation.time
+        is_delayed, now = request.stamp < self._metadata.stamp, operation.time
+        is_listed = bool(result.overwritten) or (
+            is_delayed and any(map(ChunkWrite.is_superseded, writes))
+        )
         for change in map(self._records.read_change, request.change_ids if writes else ()):
             if change and not change.reversal_stamp:
                 change.is_listed |= is_listed
                 return change
-        if not (is_listed or (operation.is_split and (result.added or result.pending_intervals))):
+        if not (is_listed or (operation.is_split and (result.added or operation.parts))):
             return None
         # A revision holds one operation. A logged undo refers to the id that release 0.6.0 chose.
         if operation.is_split or is_legacy:
