@@ -1,8 +1,16 @@
 """A replica applies the entries that release 0.6.0 logged. create_log_fixture.py wrote them."""
 
 import json
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 
+import pytest
+from msgspec import msgpack
+
+from splitcast.storage.changes import ChangePlanner, run_operations
+from splitcast.storage.chunks import create_chunk
+from splitcast.storage.layers import Layer
+from splitcast.storage.operations import decode_operation
+from splitcast.storage.readings import ReadingStore
 from tests.compatibility.support import extract_fixture, move_replica
 from tests.support.cluster import (
     get_json,
@@ -12,6 +20,7 @@ from tests.support.cluster import (
     start_command,
     wait_until,
 )
+from tests.support.readings import START, create_block, get_cells
 from tests.support.replicas import export_readings
 
 
@@ -43,3 +52,22 @@ def test_lagging_replica_gets_the_same_readings_changes_and_tokens(tmp_path):
         status = get_json(replicas[0], "/v1/status")
     assert status["model_id"] == expected["status"]["model_id"]
     assert status["update_count"] >= expected["status"]["update_count"]
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"type": "MergeRecords", "stamp": 1, "history_id": 1, "sessions": [], "changes": []},
+        {"type": "RestoreValues", "change_id": "0123abcd", "description": "backup.zip"},
+    ],
+)
+def test_unapplied_restore_only_fills_gaps(tmp_path, fields):
+    with closing(ReadingStore(tmp_path, 60)) as store:
+        store.write_block(create_block([0, 1], flow=1), imported=False)
+        deletion = ChangePlanner(store, 1).plan_deletion(START + 60, START + 120, None)
+        run_operations(store.apply_operation, deletion)
+        saved_layers = [Layer("", create_chunk(create_block([0, 1, 2], flow=9)))]
+        layers = {START // store.chunk_span_s: msgpack.encode(saved_layers)}
+        entry = msgpack.encode(fields | {"time": START, "layers": layers})
+        store.apply_operation(decode_operation(entry))
+        assert get_cells(*store.read_blocks()) == {(0, "a"): 1, (2, "a"): 9}
