@@ -63,8 +63,9 @@ The model in tests/storage/store_model.py was rewritten. It found two faults in 
 
 Reading a failed scenario showed a third: the copy of those parts included earlier copies, so it grew with each finalization. It is now merged first.
 
-Seeds 0 to 699, sparse and dense, have one known mismatch (dense 520). An imported part counted as posted, because an older post had the same value, so an
-import without `--overwrite` refused to replace it. No value was lost.
+Seeds 0 to 699, sparse and dense, had one mismatch (dense 520). An imported part counted as posted, because an older post had the same value, so an
+import without `--overwrite` refused to replace it. No value was lost. Which values are neighbors in a merge depends on the order of finalization, so
+"posted, unless another value came between" cannot be kept exactly. The distinction is gone: such an import replaces no valid part of any origin.
 
 The search for repeated values first took 19 s for 1,700 posts of 20,000 detectors, since it aligned each post to the whole chunk. It now merges them first,
 and ends at once if nothing was written later.
@@ -74,7 +75,10 @@ and ends at once if nothing was written later.
 - A post without a key that is delayed behind a correction replaces it (ST30). It is a change, so the correction can be brought back.
 - The rest of an interrupted large post still has the stamp of its first operation, or it would overwrite corrections. So for such a post
   a deleted span without rows does not stop it, and its whole values are compared with the parts that are still known.
-- If a delayed post is hidden entirely by a later correction, it is no change. The undo of the correction then shows that post's value, not the older one.
 - Format 2 does not say which post sent a pending part (SE2). Keeping it would sum an undone part later, which is a wrong value, whereas a redo brings a removed one back.
 - 409 tells whoever knows a key whether its rows were guessed, and the status has the count of overwritten readings, for a read token.
 - Entries of a former restore that no replica had applied before the upgrade only fill gaps. Replicas whose stores were upgraded at different entries get the trainer's.
+  If the trainer itself had not applied an entry, its result under the new rules counts. Replaying the whole log of the 0.6.0 fixture lost no post, but the undo
+  of a run reverted only the run's first post.
+- With the maximum size lowered to 2 MiB, a full store lost no confirmed post, alone or with three replicas. Nothing warned beforehand, so
+  `reading_store_nearly_full` was added. A larger map would make the disk the limit, but several such maps exceed a 39-bit address space.

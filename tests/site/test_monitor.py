@@ -1,3 +1,4 @@
+import os
 import time
 from contextlib import ExitStack, closing
 from functools import partial
@@ -12,7 +13,7 @@ from splitcast.history.history import History
 from splitcast.problems import Problem, ProblemClock
 from splitcast.site.feed_monitor import FeedMonitor, list_detector_problems
 from splitcast.site.history_loader import HistoryLoader
-from splitcast.site.monitor import SiteMonitor, _Sample
+from splitcast.site.monitor import SiteMonitor, _Sample, list_capacity_problems
 from splitcast.site.post_monitor import PostMonitor
 from splitcast.storage.changes import ChangePlanner, run_operations
 from splitcast.storage.readings import ReadingStore
@@ -214,3 +215,9 @@ def test_long_step_period_is_not_slow_training(update_count, expected):
     engine = monitor._runtime.engine
     engine.commit_error, engine.parameters.step_period_s = None, 25.0
     assert [problem.code for problem in SiteMonitor._list_training_problems(monitor)] == expected
+
+
+@pytest.mark.parametrize(("size_gib", "expected"), [(47, []), (48, ["reading_store_nearly_full"])])
+def test_reading_store_near_its_maximum_size_is_reported(store, tmp_path, size_gib, expected):
+    os.truncate(tmp_path / "readings" / "data.mdb", size_gib << 30)  # a sparse file
+    assert [problem.code for problem in list_capacity_problems(tmp_path)] == expected

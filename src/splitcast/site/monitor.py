@@ -17,9 +17,11 @@ from splitcast.site.loss_monitor import LossMonitor
 from splitcast.site.neighbor_problems import list_manifest_problems, list_neighbor_problems
 from splitcast.site.runtime import SiteRuntime
 from splitcast.storage.checkpoints import CheckpointStore
-from splitcast.storage.readings import ReadingStore
+from splitcast.storage.environment import DATA_FILE
+from splitcast.storage.readings import MAP_SIZE, ReadingStore
 
 MIN_FREE_BYTES = 500_000_000
+MAX_STORE_SHARE = 0.75  # of the reading store's maximum size
 SPACE_CHECK_INTERVAL_S = 15
 MAX_SHED_SHARE = 0.05  # the service level
 MIN_UPDATE_SHARE = 0.75  # of the steps; a loaded but healthy host reaches 0.95
@@ -71,6 +73,7 @@ class SiteMonitor:
         if time.monotonic() >= self._space_check_time:
             self._space_check_time = time.monotonic() + SPACE_CHECK_INTERVAL_S
             self._space_problems = list_space_problems(self._checkpoints.directory)
+            self._space_problems += list_capacity_problems(self._checkpoints.directory.parent)
 
     def extend_status(self, status: SiteStatus) -> None:
         """Add counters and problems, without blocking."""
@@ -135,3 +138,12 @@ def list_space_problems(directory: Path) -> list[Problem]:
         return []
     message = f"the disk is nearly full: {free_bytes / 1e6:.0f} MB are free"
     return [Problem("disk_nearly_full", "warning", message, "free space on the disk of state/")]
+
+
+def list_capacity_problems(state_directory: Path) -> list[Problem]:
+    path = state_directory / "readings" / DATA_FILE
+    if not path.exists() or (size := path.stat().st_size) < MAX_STORE_SHARE * MAP_SIZE:
+        return []
+    message = f"the reading store has {size / (1 << 30):.0f} of at most {MAP_SIZE >> 30} GiB"
+    remedy = "lower retention_days, and stop feeds from revising values; a full store takes no post"
+    return [Problem("reading_store_nearly_full", "warning", message, remedy)]
