@@ -43,6 +43,29 @@ can fill the gaps. A finer one does not end by itself: of two replicas behind a 
   minute. It is two now; one bad row must not reject another.
 - Every span was first left open. A backfill of old totals then silenced the live feed, and all its readings since. A backfill's span now ends at the next reading.
 
+- That end was first rounded up to the hour, so that detectors shared an annotation, and it covered live readings (GP1). The id now has the hour, and the end is exact.
+- One row was enough to judge the readings before it, although they may have had a stated period (GP2). A replica now waits for its second row after four
+  regular gaps. A coarser feed shows those long before the verdict, so with one replica and single rows it is not noticed later.
+
+## Cost
+
+The guard first kept a list per detector, and searched each detector without a reading in the last interval on its own. It now has one array of 20 times per
+detector, and one array operation drops the detectors whose last four gaps have no common factor. CPU milliseconds per minute of feed at 20,000 detectors, from
+calls of `observe_post` on a busy machine, one run each:
+
+| Feed | Lists | Arrays |
+|---|---|---|
+| Clean, in one post | 2 | 2 |
+| Clean, in 100 posts | 20 to 24 | 27 to 33 |
+| A third of the detectors send empty rows | 427 to 457 | 46 to 68 |
+| Half of the rows are missing at random | 323 to 347 | 40 to 42 |
+| Every clock is 30 s off | 330 to 726 | 46 to 142 |
+| 30-second rows in 200 posts, under an open span | 5,812 to 6,228 | 72 to 81 |
+| Memory | 0, or 9 MB after ten rows off the grid | 3.2 MB |
+
+Opening spans is still slow, once: 5 s for 20,000 coarser detectors in one post, and 15 s for 100 posts that each rewrite annotations.toml. In a day of 3,000 detectors
+that report 1% to 95% of their minutes at random, no span opened.
+
 ## Limits
 
 Until the evidence is complete, forecasts use the wrong values. Rows that a finer feed sent before a restart that lost the incomplete evidence stay
