@@ -42,7 +42,6 @@ can fill the gaps. A finer one does not end by itself: of two replicas behind a 
 - Eight off-grid rows per post were first required to reject its aligned rows. The five minutes of one 5-minute interval were then stored as their first
   minute. It is two now; one bad row must not reject another.
 - Every span was first left open. A backfill of old totals then silenced the live feed, and all its readings since. A backfill's span now ends at the next reading.
-
 - That end was first rounded up to the hour, so that detectors shared an annotation, and it covered live readings (GP1). The id now has the hour, and the end is exact.
 - One row was enough to judge the readings before it, although they may have had a stated period (GP2). A replica now waits for its second row after four
   regular gaps. A coarser feed shows those long before the verdict, so with one replica and single rows it is not noticed later.
