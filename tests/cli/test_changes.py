@@ -394,3 +394,18 @@ def test_posts_are_listed_and_undone_by_the_time_of_their_arrival(site, monkeypa
     assert [read_flow(site, minute) for minute in (9, 10, 49, 50)] == [500, 10, 49, 500]
     invoke_command(*shlex.split(output.split("`")[1])[2:])
     assert export_readings(site) == expected
+
+
+def test_printed_redo_selects_no_post_that_arrived_after_the_undo(site, monkeypatch):
+    def post_at(offset_s, flow, minute):
+        with monkeypatch.context() as patch:
+            patch.setattr(time, "time", lambda: start + offset_s)
+            post_flows(site, flow, flow, minute=minute)
+
+    start = int(time.time()) + 60
+    post_at(0, 500, 1), post_at(1, 500, 1)
+    output = invoke_command("undo", site, f"--since={format_timestamp(start)}", "--repeated=undo")
+    assert read_flow(site, 1) == 1
+    post_at(60, 7, 2)
+    invoke_command(*shlex.split(output.split("`")[1])[2:])
+    assert (read_flow(site, 1), read_flow(site, 2)) == (500, 7)

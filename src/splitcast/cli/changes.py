@@ -236,7 +236,7 @@ def undo_changes(
         result = editor.run_operations(planner.plan_reversal(changes, True), dry_run)
         if repeated == "undo":
             result += editor.run_operations(planner.plan_repetition_reversal(changes), dry_run)
-    _print_reversal("Undid", name, result, dry_run, _format_command("redo", directory))
+    _print_reversal("Undid", name, result, dry_run, _format_command("redo", directory, changes))
     if repeated_count and not repeated:
         click.echo(f"In addition, {problem}; --repeated undo brings back what those replaced.")
 
@@ -262,7 +262,7 @@ def redo_changes(
         result = editor.run_operations(planner.plan_reversal(changes, False), dry_run)
         reversals = planner.list_repetition_reversals(changes)
         result += editor.run_operations(planner.plan_reversal(reversals, True), dry_run)
-    _print_reversal("Redid", name, result, dry_run, _format_command("undo", directory))
+    _print_reversal("Redid", name, result, dry_run, _format_command("undo", directory, changes))
 
 
 @click.command()
@@ -338,11 +338,12 @@ def _ask_about_repetitions(problem: str) -> str:
     return str(click.prompt("Keep those values, or undo them too?", type=choices, err=True))
 
 
-def _format_command(name: str, directory: Path) -> str:
-    """Return the command `name` with the selection of the running command."""
+def _format_command(name: str, directory: Path, changes: list[Change]) -> str:
+    """Return the command `name` with the running command's selection, without later posts."""
     options = click.get_current_context().params
-    times = (f"--{key}={options[key]}" for key in ("since", "until") if options[key])
-    return shlex.join(["splitcast", "site", name, str(directory), *options["change_ids"], *times])
+    until = format_timestamp(int(changes[-1].created_at) + 1)
+    selection = options["change_ids"] or (f"--since={options['since']}", f"--until={until}")
+    return shlex.join(["splitcast", "site", name, str(directory), *selection])
 
 
 def _print_reversal(
