@@ -148,3 +148,45 @@ def test_undo_of_a_split_post_brings_back_parts_with_the_same_sum(tmp_path, monk
         run_operations(store.apply_operation, undo)
         post_parts({0: 2})
         assert get_cells(*store.read_blocks()) == {(0, "a"): 11, (1, "a"): 2}
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_resumed_post_precedes_the_writes_since_its_first_attempt(tmp_path, monkeypatch, seed):
+    """The exception is a sum that has got a part since, which stays."""
+
+    def create_contents(minutes, offsets=None):
+        times = [START + 60 * minute + x for minute in minutes for x in offsets or [0]]
+        block = create_flows({(each, "a"): generator.randrange(3) for each in times})
+        return list(posts.split_contents([ReadingParts(30, block) if offsets else block], 60))
+
+    def write_randomly(stores, count):
+        for _ in range(count):
+            minute, is_deletion = generator.randrange(3), generator.random() < 0.2
+            offsets = generator.choice([None, None, [0], [30], [0, 30]])
+            contents, start = create_contents([minute], offsets), START + 60 * minute
+            ends_with_part[minute] = bool(offsets) and not is_deletion
+            for store in stores:
+                deletion = ChangePlanner(store, 1).plan_deletion(start, start + 60, None)
+                operations = deletion if is_deletion else posts.plan_request(contents)
+                run_operations(store.apply_operation, operations)
+
+    monkeypatch.setattr(posts, "MAX_OPERATION_ROW_COUNT", 2)
+    generator, ends_with_part = random.Random(seed), {}
+    with (
+        closing(ReadingStore(tmp_path / "resumed", 60)) as resumed,
+        closing(ReadingStore(tmp_path / "reference", 60)) as reference,
+    ):
+        for store in (stores := [resumed, reference]):
+            store.write_block(create_block(range(3), flow=7), imported=False)
+        write_randomly(stores, 6)
+        operations = posts.plan_request(create_contents(range(3)), posts.RequestKey("key"))
+        run_operations(reference.apply_operation, operations)
+        resumed.apply_operation(operations[0])
+        ends_with_part.clear()
+        write_randomly(stores, 6)
+        before = get_cells(*resumed.read_blocks())
+        run_operations(resumed.apply_operation, operations)
+        after, expected = (get_cells(*store.read_blocks()) for store in stores)
+        if ends_with_part.get(2) and after.get((2, "a")) == before.get((2, "a")):
+            after.pop((2, "a"), None), expected.pop((2, "a"), None)
+        assert after == expected
