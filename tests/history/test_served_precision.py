@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from splitcast.history.adjustments import Estimates, adjust_forecasts
-from splitcast.history.baselines import read_rounded_means
+from splitcast.history.baselines import get_reading_grid, read_rounded_means, round_readings
 from splitcast.history.history import History
 from splitcast.region.manifest import Link
 from tests.history.support import DAY_S, HOUR_S, NOON, add_flows, create_parameters
@@ -125,7 +125,7 @@ def test_followed_occupancy_does_not_identify_its_reading(interval_s):
         block.values["occupancy"][0, 0] = reading
         site.history.add_readings(block)
         served = adjust_forecasts(site.history, NOON + interval_s, model, False).estimates
-        assert served.lower[0, 0] < reading < served.upper[0, 0] < reading + 0.1
+        assert served.lower[0, 0] < reading < served.upper[0, 0] < reading + 0.08
         answers.add(np.array(served[:3]).tobytes())
     assert len(answers) <= 5
 
@@ -147,3 +147,15 @@ def test_followed_event_identifies_no_small_reading(target, interval_s, row_coun
         answers.append(np.array(served.estimates[:3]).tobytes())
     assert len(set(answers)) >= 4
     assert min(map(answers.count, answers[1:13])) >= 2
+
+
+@pytest.mark.parametrize(("quantity", "resolution"), [("flow", 1), ("occupancy", 0.01)])
+def test_rounding_merges_3_whole_readings_and_errs_by_half_a_step(quantity, resolution):
+    history = History(create_parameters(target=quantity), "a")
+    readings = np.float32(np.arange(120) * resolution)
+    step, _ = get_reading_grid(history, quantity)
+    for offset in np.random.default_rng(0).random(300):
+        rounded = round_readings(history, readings, quantity, offset)
+        assert np.unique(rounded, return_counts=True)[1][1:-1].min() >= 3
+        is_large = step * np.sqrt(readings) > 2 * resolution
+        assert np.abs(np.sqrt(rounded) - np.sqrt(readings))[is_large].max() < 0.501 * step

@@ -37,7 +37,7 @@ RECOVERY_WIDENING = 0.15  # of the interval, in the hour after a disruption
 MAX_OUTAGE_FACTOR = 1.15  # by which the neighbors may move a whole site in an outage without a flag
 MIN_CHANGE_COUNT = 10  # between consecutive bins, to measure a disruption's noise
 MIN_NOISE_SHARE = 0.15  # of the usual noise
-MIN_STEP_NOISE = 0.75  # times the step of a rounded reading, so that the interval covers its error
+MIN_STEP_NOISE = 0.5  # times the step of a rounded reading, so that the interval covers its error
 # The resolutions of bounds, as factors. Exact ones would reveal readings to a read token.
 NOISE_RESOLUTION, TYPICAL_RESOLUTION = 1.1, 1.06
 INTERVAL_SHARE, INTERVAL_DEVIATIONS = 0.8, 1.28  # of a normal distribution

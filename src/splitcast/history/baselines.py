@@ -201,16 +201,20 @@ def round_readings(
     offsets, from 0 to 1, move the grid by that share of a step. 0 and NaN stay.
     """
     step, exponent = get_reading_grid(history, quantity)
+    if quantity == "speed":
+        return np.asarray(np.abs(np.rint(values / step - offsets) + offsets) * step * (values > 0))
     resolution = get_full_occupancy(history) / 100 if quantity == "occupancy" else 1.0
-    # A step of the square root would isolate a small count or a small whole percent.
-    units = values / resolution
-    is_whole = (np.abs(units - np.rint(units)) < 0.005) & (quantity == "occupancy")
-    is_whole |= quantity == "flow"
-    multiples = np.floor(units / MIN_WHOLE_STEP + offsets) * (MIN_WHOLE_STEP * resolution)
-    values = np.where(is_whole, multiples * (values > 0), values)
-    is_small = is_whole & (2 * step * np.sqrt(values) < (MIN_WHOLE_STEP + 1) * resolution)
-    indices = np.rint(values**exponent / step - offsets) + offsets
-    return np.where(is_small, values, (np.abs(indices) * step) ** (1 / exponent) * (values > 0))
+    units, whole_step = values / resolution, MIN_WHOLE_STEP * resolution
+    is_whole = (np.abs(units - np.rint(units)) < 0.005) | (quantity == "flow")
+    # A step of the square root would isolate a small whole reading. So the scale is linear up to
+    # the index at which that step equals whole_step, and each reading is rounded only once.
+    linear_count = whole_step / (2 * step) ** 2
+    positions = values**exponent / step - linear_count
+    positions = np.where(is_whole & (positions < linear_count), values / whole_step, positions)
+    indices = np.floor(positions + offsets)
+    centers = np.square((indices + 0.5 - offsets + linear_count) * step)
+    is_linear = is_whole & (indices < linear_count)
+    return np.asarray(np.where(is_linear, indices * whole_step, centers) * (values > 0))
 
 
 def read_rounded_means(
