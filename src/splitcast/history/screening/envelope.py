@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from splitcast.history.arrays import Booleans, Floats, Integers, select_columns, sum_runs
 from splitcast.history.ring import Ring
-from splitcast.history.screening.causes import Cause
+from splitcast.history.screening.causes import Cause, Causes
 from splitcast.history.screening.reference import HOURS, combine_adjacent_hours
 from splitcast.history.time_grid import DAY_S, HOUR_S, TimeGrid
 from splitcast.region.manifest import Quantity
@@ -25,6 +25,7 @@ FACTORS: dict[Quantity, float] = {"flow": 1.5, "speed": 1.2, "occupancy": 4.0}
 PEAK_SHARES: dict[Quantity, float] = {"flow": 0.5, "speed": 1.0, "occupancy": 0.33}
 COUNT_MARGIN = 1.5  # in square roots of an hour's count: 3 deviations of Poisson noise
 MAX_CHECKS_PER_HOUR = 4
+MIN_READING_COUNT = 2  # of an hour that has over 2 intervals
 # How long a masked level must exceed the envelope, so that the end of its masking is in doubt.
 MAX_MASKED_HOURS = 3
 MAX_FLOAT16 = float(np.finfo(np.float16).max)
@@ -106,10 +107,14 @@ class EnvelopeChecker:
         if not len(stops):
             return envelope
         span = range(stops[0] - self._hour_rows, stops[-1])
-        means, is_masked = self._average_hours(readings.read_rows(span), causes.read_rows(span))
+        values = readings.read_rows(span).astype(np.float32, copy=False)
+        means, row_counts, is_masked = self._average_hours(values, causes.read_rows(span))
         end_times = stops * self._grid.interval_s
         lower, upper = self._get_limits(envelope)
-        is_high = means > upper[self._grid.get_local_hours(end_times - HOUR_S // 2)]
+        upper = upper[self._grid.get_local_hours(end_times - HOUR_S // 2)]
+        if self._quantity == "flow":
+            upper = np.square(np.sqrt(upper) + COUNT_MARGIN / np.sqrt(np.fmax(row_counts, 1)))
+        is_high = means > upper
         is_known, is_low = means >= 0, (means < lower) & ~is_masked
         low_counts = _count_runs(is_low, is_known, envelope.low_counts[index])
         masked_counts = _count_runs(is_high & is_masked, is_known, envelope.masked_counts[index])
@@ -131,32 +136,34 @@ class EnvelopeChecker:
             masked_counts=counts[1],
         )
 
-    def _average_hours(self, values: Floats, causes: NDArray[np.uint8]) -> tuple[Floats, Booleans]:
-        """Return [check, D] twice: each hour's mean, and whether it is one of masked readings.
+    def _average_hours(self, values: Floats, causes: Causes) -> tuple[Floats, Floats, Booleans]:
+        """Return [check, D]: each hour's mean, its number of readings, and whether they are masked.
 
-        It is that of the followed readings if they fill half of the hour, and otherwise that of
-        the readings whose level is masked. Declared periods and closed roads count for neither.
+        It is the mean of the followed readings, or of those whose level is masked if they are more.
+        Declared periods and closed roads count for neither.
         """
-        values = values.astype(np.float32, copy=False)
+        is_present = values >= 0
         is_followed = (causes == np.uint8(Cause.NONE)) | (causes == np.uint8(Cause.SHIFTED))
-        means = self._average_selected(values, is_followed)
         is_level = (causes == np.uint8(Cause.EXCESS)) | (causes == np.uint8(Cause.WRONG_SCALE))
-        if not is_level.any():
-            return means, np.zeros(means.shape, np.bool_)
-        is_masked = np.isnan(means)
-        return np.where(is_masked, self._average_selected(values, is_level), means), is_masked
+        sums = self._sum_selected(values, is_followed & is_present)
+        is_masked = np.zeros(sums.shape[1:], np.bool_)
+        if is_level.any():
+            masked_sums = self._sum_selected(values, is_level & is_present)
+            is_masked = masked_sums[1] > sums[1]
+            sums = np.where(is_masked, masked_sums, sums)
+        totals, counts = sums
+        is_known = counts >= min(MIN_READING_COUNT, self._hour_rows / 2)
+        return totals / np.where(is_known, counts, np.nan), counts, is_masked
 
-    def _average_selected(self, values: Floats, is_selected: Booleans) -> Floats:
-        is_selected &= values >= 0
+    def _sum_selected(self, values: Floats, is_selected: Booleans) -> Floats:
+        """Return [2, check, D]: the total and the number of each hour's selected readings."""
         count, shape = self._check_count, (-1, self._hour_rows // self._check_count, len(values.T))
         parts = [
             terms.reshape(shape).sum(axis=1, dtype=np.float32)
             for terms in (np.where(is_selected, values, np.float32(0)), is_selected)
         ]
         stop = len(parts[0]) + 1 - count
-        totals, counts = (np.sum([x[i : stop + i] for i in range(count)], axis=0) for x in parts)
-        means: Floats = totals / np.where(2 * counts >= self._hour_rows, counts, np.nan)
-        return means
+        return np.array([np.sum([x[i : stop + i] for i in range(count)], axis=0) for x in parts])
 
     def _get_limits(self, envelope: Envelope) -> tuple[Floats, Floats]:
         """Return the mean [D] that some hour of a day must reach, and the limits [hour, D]."""
@@ -167,8 +174,6 @@ class EnvelopeChecker:
             is_mature = envelope.day_counts[self._index] >= MIN_DAY_COUNT
             upper = np.where(is_mature, upper * factor, np.nan)
             lower = np.fmax.reduce(np.where(is_mature, low / factor, np.nan))
-            if self._quantity == "flow":
-                upper = np.square(np.sqrt(upper) + COUNT_MARGIN / self._hour_rows**0.5)
             self._limits = envelope.high, lower, upper
         return self._limits[1:]
 
