@@ -14,7 +14,7 @@ from splitcast.history.periods import Period, find_newest_starts
 from splitcast.history.ring import NO_ROW
 from splitcast.history.screening.carryover import MEAN_FIELD, SPEED_FIELD
 from splitcast.history.screening.causes import Cause, Causes
-from splitcast.history.screening.envelope import create_envelope
+from splitcast.history.screening.envelope import MIN_DAY_COUNT, create_envelope
 from splitcast.history.screening.reference import Statistics
 from splitcast.history.screening.shifts import LevelState, Shift
 from splitcast.history.screening.state import ScreeningState, select_state_columns
@@ -83,7 +83,10 @@ def migrate_snapshot(content: bytes, detector_ids: tuple[str, ...]) -> bytes:
 
 
 def add_envelopes(content: bytes, grid: TimeGrid) -> bytes:
-    """Convert a snapshot of version 6. The envelope is learned from its oldest summaries."""
+    """Convert a snapshot of version 6. The envelope is learned from its oldest summaries.
+
+    Those after the first MIN_DAY_COUNT days are skipped, since no check has excluded a fault.
+    """
     snapshot = msgspec.msgpack.decode(content)
     envelope, summaries = create_envelope(len(snapshot["detector_ids"])), snapshot["summaries"]
     periods = frozenset(Period(x[0], x[1], x[2], tuple(x[3])) for x in snapshot["periods"])
@@ -96,6 +99,8 @@ def add_envelopes(content: bytes, grid: TimeGrid) -> bytes:
             means[..., first_rows * grid.interval_s > day * DAY_S] = np.nan
             hours = grid.get_local_hours(np.array([day * DAY_S + 12 * HOUR_S]))
             envelope = envelope.learn_day(np.roll(means, hours[0] - 12, axis=1), day * DAY_S)
+            is_mature = (envelope.day_counts >= MIN_DAY_COUNT).any(axis=1)
+            envelope = envelope._replace(deviation_ends=is_mature * row * grid.interval_s)
         summaries = {x: y for x, y in summaries.items() if x >= row * grid.interval_s // DAY_S - 1}
         state["envelope"] = envelope
     for day in snapshot["days"].values():
