@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
 
+from splitcast.history.annotation_request import AnnotationRequest, plan_annotation
 from splitcast.history.history import History
 from splitcast.history.screening.snapshot import decode_snapshot
 from splitcast.region.annotations import Annotation
@@ -140,6 +141,12 @@ def test_wrong_history_is_forgotten_with_its_readings(change, quantity, factor):
     else:
         site.stored[:, :stop] = np.nan if change == "delete" else correct[:, :stop]
         site.rebuild_history()
+    assert site.get_flags() == {"undecided": list(IDS)}  # only a confirmation renews the envelope
+    assert not site.history.get_health(site.history.latest_timestamp).disruptions
+    for name in ("flow", "speed"):
+        assert (site.history.read_means(site.times[stop + 1 : 14 * DAY_ROWS], name) > 0).all()
+    annotation, _ = plan_annotation(AnnotationRequest(kind="confirmed_level"), site.history)
+    site.history.set_annotations([annotation])
     assert site.get_flags() == {}
 
 

@@ -1,10 +1,14 @@
 """A detector whose hourly mean leaves its frozen envelope is undecided for a day."""
 
+from datetime import UTC, datetime
+
 import numpy as np
 import pytest
 
 from splitcast.history.annotation_request import AnnotationRequest, plan_annotation
 from splitcast.history.history import History
+from splitcast.history.screening.snapshot import add_envelopes
+from splitcast.region.annotations import Annotation
 from splitcast.region.readings import ReadingBlock
 from tests.history.support import (
     DAY_S,
@@ -200,3 +204,48 @@ def test_interval_does_not_identify_a_reading_of_the_envelope():
         feed.flow[12, 0] = reading
         bounds.add(adjust_constant(feed.load_history(), NOON, 200).estimates.lower[0].tobytes())
     assert 2 <= len(bounds) <= 7
+
+
+@pytest.mark.parametrize("history_days", [5, 28])
+@pytest.mark.parametrize("change", ["delete", "correct", "unknown_period", "outage"])
+def test_flag_outlasts_a_change_of_the_oldest_readings(change, history_days):
+    site = Site(95, history_days)
+    site.source[0, 22 * DAY_ROWS :, :2] *= 2
+    site.post_rows(0, 59 * DAY_ROWS)
+    stop, next_row = (62 - history_days) * DAY_ROWS, 59 * DAY_ROWS
+    match change:
+        case "delete":
+            site.stored[:, :stop] = np.nan
+        case "correct":
+            site.stored[0, 22 * DAY_ROWS : stop, :2] /= 2
+        case "unknown_period":
+            start, end = (datetime.fromtimestamp(site.times[x], UTC) for x in (0, stop))
+            site.annotations = [Annotation(id="", kind=change, detectors=IDS, start=start, end=end)]
+        case "outage":  # for longer than the window, so that the snapshot precedes it
+            next_row = 92 * DAY_ROWS
+            site.stored[:, next_row - DAY_ROWS] = site.source[:, next_row - DAY_ROWS]
+    site.rebuild_history()
+    site.post_rows(next_row, next_row + 2 * DAY_ROWS)
+    assert site.get_flags()["undecided"] == list(IDS[:2])
+
+
+@pytest.mark.parametrize(
+    ("interval_s", "period_s"), [(60, 300), (60, 900), (300, 900), (300, 1800)]
+)
+def test_detector_with_sparse_readings_is_flagged(interval_s, period_s):
+    onset = MONDAY + 9 * DAY_S
+    feed = Feed(MONDAY, onset + 2 * DAY_S, 8, interval_s=interval_s)
+    feed.flow[feed.select_rows(onset), 0] *= 3
+    feed.flow[feed.times % period_s > 0, :4] = np.nan
+    assert feed.load_history().get_detector_flags(feed.end).get("undecided") == ["d0"]
+
+
+@pytest.mark.parametrize("onset_day", [42, 50, 53, 57])
+def test_migration_learns_no_fault_that_began_before_the_window(onset_day):
+    """The snapshot has summaries from day 33 on, and the window starts on day 54."""
+    site = Site(60, 5)
+    site.source[0, onset_day * DAY_ROWS :, :2] *= 2
+    site.post_rows(0, 59 * DAY_ROWS + 50)
+    site.snapshot = add_envelopes(site.snapshot, site.history.grid)
+    site.rebuild_history()
+    assert site.get_flags() == {"undecided": list(IDS[:2])}

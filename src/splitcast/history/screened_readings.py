@@ -293,7 +293,10 @@ class ScreenedReadings:
 
     def _invalidate_from(self, row: int) -> None:
         latest_row = self.targets.latest_row
-        row = max(row, latest_row + 1 - self.targets.capacity, self._first_row)
+        row = max(row, latest_row + 1 - self.targets.capacity)
+        # A confirmation before the first reading changes nothing but a carryover.
+        if row < self._first_row and self.screener.get_carryover() is None:
+            row = self._first_row
         if row <= latest_row:
             self._changed_row = row if self._changed_row is None else min(row, self._changed_row)
 

@@ -14,7 +14,6 @@ import numpy as np
 from splitcast.history.arrays import Booleans, Floats, average_present
 from splitcast.history.ring import NO_ROW, Ring
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause
-from splitcast.history.screening.envelope import Envelope
 from splitcast.history.screening.reference import HOURS, Statistics
 from splitcast.history.screening.rules import STOPPED_EVIDENCE
 from splitcast.history.screening.shifts import LevelState
@@ -70,12 +69,10 @@ def find_replaced_columns(
     return is_replaced
 
 
-def clear_columns(
-    carryover: Carryover, is_cleared: Booleans, envelope: Envelope | None = None
-) -> Carryover | None:
+def clear_columns(carryover: Carryover, is_cleared: Booleans) -> Carryover | None:
     """Return carryover without is_cleared [2, D] (target and speed), or None if nothing is left.
 
-    envelope replaces that of the result.
+    The envelope stays, since a fault that has left it may continue.
     """
     row, state, summaries = carryover
     sources = np.where(is_cleared, -1, np.arange(is_cleared.shape[1]))
@@ -86,8 +83,8 @@ def clear_columns(
             (state.level, state.speed_level), is_cleared, is_masked, strict=True
         )
     )
-    state = replace(select_state_columns(state, *sources), level=level, speed_level=speed_level)
-    state = replace(state, envelope=envelope or state.envelope)
+    selected = select_state_columns(state, *sources)
+    state = replace(selected, level=level, speed_level=speed_level, envelope=state.envelope)
     is_speed_field = np.arange(len(Statistics._fields))[:, None, None] == SPEED_FIELD
     is_dropped = np.where(is_speed_field, is_cleared[1], is_cleared[0])
     summaries = {day: np.where(is_dropped, np.float32("nan"), x) for day, x in summaries.items()}
@@ -114,7 +111,7 @@ def rewind_carryover(carryover: Carryover, day: int, rows_per_day: int) -> Carry
     # An envelope that was learned from later days is learned from them again.
     is_relearned = ~is_kept & (state.envelope.learning_starts >= day * DAY_S)
     envelope = state.envelope.clear_columns(is_relearned).clear_deviations()
-    return clear_columns(Carryover(row, state, summaries), ~is_kept, envelope)
+    return clear_columns(Carryover(row, replace(state, envelope=envelope), summaries), ~is_kept)
 
 
 def _rewind_level(level: LevelState, row: int) -> LevelState:

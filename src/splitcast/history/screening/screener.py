@@ -111,7 +111,7 @@ class Screener:
         is_replaced = changed_row // day_rows in self._summaries and self._clear_replaced_columns()
         if is_replaced:
             changed_row = oldest_row
-        if carryover := self._get_carryover():
+        if carryover := self.get_carryover():
             changed_row = max(changed_row, carryover.row)
         resumed_row = max((row for row in self._checkpoints if row <= changed_row), default=None)
         state = self._empty_state if resumed_row is None else self._checkpoints[resumed_row]
@@ -190,18 +190,18 @@ class Screener:
             self.causes.write_rows(rows, causes[0])
             if self._has_speeds():
                 self.speed_causes.write_rows(rows, causes[1])
-        if (carryover := self._get_carryover()) is None:
+        if (carryover := self.get_carryover()) is None:
             return first_row if first_row < min(self._checkpoints) else stop
         if carryover.row < first_day * day_rows:  # no reading shows that it is of this history
             self._set_carryover(clear_columns(carryover, ~find_masked_columns(carryover.state)))
         elif carryover.row > max(first_row, first_day * day_rows):
             self._clear_replaced_columns()
-            if carryover := self._get_carryover():
+            if carryover := self.get_carryover():
                 self._set_carryover(rewind_carryover(carryover, first_day, day_rows))
             stop = min(first_row, first_day * day_rows)
         return stop
 
-    def _get_carryover(self) -> Carryover | None:
+    def get_carryover(self) -> Carryover | None:
         row, state = next(iter(self._checkpoints.items()), (0, self._empty_state))
         if state.reference is None:
             return None
@@ -215,7 +215,7 @@ class Screener:
 
     def _clear_replaced_columns(self) -> bool:
         """Clear the carryover of the detectors whose history is replaced. Return whether any is."""
-        if not self._summaries or (carryover := self._get_carryover()) is None:
+        if not self._summaries or (carryover := self.get_carryover()) is None:
             return False
         day_rows = self._rows_per_day
         window_start = self._targets.latest_row + 1 - self._targets.capacity + day_rows
