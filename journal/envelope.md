@@ -62,7 +62,7 @@ The snapshot grows by 320 bytes per detector and day of the window.
 ## Rounding followed readings first (FC32)
 
 The level was rounded after averaging, which left steps of about one reading near 0. Now each reading is rounded, on the grid of a
-new detector's readings. An occupancy's interval is wider for it: at 23%, its upper bound is up to 9 points above the reading, against 8 before.
+new detector's readings. That first widened an occupancy's interval, because whole readings were rounded twice (bugs/bug-gs6-double-rounding.md).
 
 ## Old actuals (LA2) and coarse typical values (FX7)
 
@@ -73,6 +73,18 @@ filtered, and all are marked. A typical occupancy is null if its rounding could 
 
 The probability came from the model, while the speed came from the readings. It is now a logistic function of the served speed over
 the limit. Its slopes are set by hand to match the drift of the interval, and are not fitted.
+
+A check declared an event over 3 days of real speeds at 3 sites, and compared the followed probabilities with the congestion that came. Each cell has the
+share that was congested at the three horizons.
+
+| Served probability | PEMS04, speed site | PEMS04, flow site | AMSTERDAM, flow site |
+|---|---|---|---|
+| Under 10% | 3%, 2%, 1% | | 21%, 23%, 10% |
+| 50% to 70% | 58%, 51%, 43% | 17%, 12%, 10% | 37%, 42%, 24% |
+| Over 90% | 88%, 79%, 63% | 85%, 72%, 53% | 54%, 40%, 27% |
+
+So it is too high where the followed speed is too low: ordinary jams clear, and the followed speed assumes that they last. Exponents of 6, 5 and 5 lowered the
+Brier score at the flow sites by 2% to 10%, but served 18% for a true 5% at the speed site, so they were not taken.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # FS7: A wrong unit of speeds that begins in a jam is followed without a flag
 
-State: flagged by rule; journal/envelope.md has the rule and the tests that replace the expected failures
+State: partly fixed; the envelope (journal/envelope.md) flags a detector only once its jam clears
 
 Found by the independent tester `forecast-check`, a model. It served 95 mph for 60. 0.5.0 has it too.
 
@@ -9,4 +9,4 @@ Found by the independent tester `forecast-check`, a model. It served 95 mph for 
 **Failed attempts.** Requiring only the fastest tenth of the detectors left 5 of 150 daytime starts in METR-LA mostly unmasked, against 10. But the tester `last-b`, a model, found that it
 masked true speeds at 16 of 700 sites after roadworks ended, so it was undone. Masking any level 1.4 times above the highest usual speeds would mask a gradual change for good, and was not built in.
 
-**Test.** Expected to fail: tests/history/test_shift_evidence.py: `test_wrong_unit_of_speeds_that_begins_in_a_jam_is_masked`.
+**Test.** Expected to fail: tests/history/test_inference_limits.py: `test_wrong_unit_of_speeds_is_flagged_in_the_jam_in_which_it_begins`.

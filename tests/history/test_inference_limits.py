@@ -4,8 +4,9 @@ import numpy as np
 import pytest
 
 from splitcast.history.history import History
-from tests.history.support import HOUR_S
+from tests.history.support import DAY_S, HOUR_S, MONDAY, NOON
 from tests.history.test_disruptions import Region
+from tests.history.test_shift_evidence import Feed, compute_commuter_rates
 
 
 def restart_history(site, duration_s, **change):
@@ -56,3 +57,32 @@ def test_new_site_in_a_jam_forecasts_congestion():
     region = Region()
     restart_history(region.site, HOUR_S, speed=0.3)
     assert region.predict().congestion[:, 0].mean() > 0.5
+
+
+def mark_known_issue(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@mark_known_issue("GS4: only a whole day under the lowest day's peak leaves the envelope")
+@pytest.mark.parametrize("age_s", [6 * HOUR_S, 3 * DAY_S])
+def test_single_detector_at_a_third_of_its_flow_is_flagged(age_s):
+    onset = MONDAY + 21 * DAY_S + 6 * HOUR_S
+    feed = Feed(MONDAY, onset + age_s, 16, compute_commuter_rates, interval_s=900)
+    feed.flow[feed.select_rows(onset), 0] //= 3
+    assert feed.compute_flags()
+
+
+@mark_known_issue("GS5: the envelope needs 7 days")
+def test_single_detector_that_doubles_in_its_first_week_is_flagged():
+    feed = Feed(MONDAY, MONDAY + 12 * DAY_S, interval_s=900)
+    feed.flow[feed.select_rows(MONDAY + 5 * DAY_S), 0] *= 2
+    assert feed.compute_flags()
+
+
+@mark_known_issue("FS7: in the jam, the wrong speeds are inside the envelope")
+def test_wrong_unit_of_speeds_is_flagged_in_the_jam_in_which_it_begins():
+    feed = Feed(MONDAY, NOON + 6 * HOUR_S, target="speed")
+    factors = np.interp(np.abs(feed.times - NOON), [2 * HOUR_S, 4 * HOUR_S], [0.5, 1])
+    feed.speed[:, :12] *= factors[:, None]
+    feed.speed[feed.select_rows(NOON)] *= 1.609
+    assert feed.compute_flagged_share(NOON) == 1
