@@ -512,6 +512,36 @@ def test_isolated_image_keeps_its_posts_until_a_replica_stops_it(tmp_path):
         assert ",42," in run_command("site", "export", first.directory, "--allow-outdated").stdout
 
 
+@pytest.mark.parametrize(("added_count", "has_key"), [(1, False), (2, False), (2, True)])
+def test_image_of_a_sole_voter_confirms_nothing_beside_later_voters(tmp_path, added_count, has_key):
+    """An image from release 0.6.0 or earlier has no key, so the later voters refuse it."""
+    with run_site(tmp_path, 1) as site:
+        (first,) = site.replicas
+        directory, image = Path(first.directory), tmp_path / "image"
+        wait_until_mode(first, "joint")
+        wait_for_roles([first, add_replica(site, first, tmp_path / "r2", "--serving-only")])
+        site.kill_replicas(first)
+        faults.save_image(directory, image)
+        if not has_key:
+            (image / "replica-key.pem").unlink()
+        site.start_replicas(first)
+        for name in ("r3", "r4")[:added_count]:
+            wait_until_mode(first, "joint")
+            added = add_replica(site, first, tmp_path / name)
+            wait_until(lambda x=name: get_status(first)["replication"]["replicas"][x]["has_vote"])
+        confirm_reading(added, 41)
+        site.kill_replicas(first, site.neighbor)
+        faults.restore_image(image, directory)
+        site.start_replicas(first)
+        wait_until(lambda: send_request(first, "/healthz").status == 200)
+        deadline, statuses = time.monotonic() + 8, []
+        while time.monotonic() < deadline and 200 not in statuses:
+            statuses.append(post_reading(first, TIMESTAMP + 60, 42).status)
+        assert 200 not in statuses or ",42," in export_readings(added)
+        if not has_key:
+            assert "`replica recover` on r1" not in str(get_status(first))
+
+
 def test_rotated_token_reads_no_status_at_a_replica_without_a_majority(site):
     trainer, (outdated, follower) = wait_for_roles(site.replicas)
     site.kill_replicas(outdated)

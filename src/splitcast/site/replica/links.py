@@ -9,7 +9,7 @@ import logging
 import socket
 import ssl
 from collections import deque
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
@@ -27,6 +27,7 @@ from splitcast.replication.messages import (
     Proposal,
     Removal,
     Vote,
+    VoteRequest,
 )
 from splitcast.site.replica import keys
 from splitcast.site.replica.link import (
@@ -169,8 +170,13 @@ class ReplicaLinks:
         name, host, port, purpose = key
         try:
             greeting = Greeting(purpose, self._settings, name)
-            link = self._outbound[key] = await self._open_link(host, port, greeting)
+            link = await open_link(self._client_context, [host], port, greeting, lambda *_: None)
             self.refusing_names.discard(name)
+            if cause := self._find_refusal(link.peer_chain, name):
+                with closing(link):
+                    link.write_messages(self._build_prevotes(queue))
+                raise ConnectionAbortedError(cause)
+            self._outbound[key] = link
             self.bytes_sent += link.write_messages(queue)
             queue.clear()
             await link.deliver_messages(partial(self.receive_message, name))
@@ -186,6 +192,16 @@ class ReplicaLinks:
             await asyncio.sleep(RECONNECT_DELAY_S)
         finally:
             del self._outbound[key]
+
+    def _build_prevotes(self, queue: deque[Message]) -> Iterator[VoteRequest]:
+        """Yield what a recipient with a refused key gets instead of `queue`: no entry of the log.
+
+        It may be a sole voter's image from before it had a key, which elects itself unless it
+        receives a message from a later voter.
+        """
+        for message in queue:
+            if isinstance(message, Append | VoteRequest):
+                yield VoteRequest(message.epoch, True, 0.0, self._log.get_last_position())
 
     async def _accept_link(self, link: Link) -> None:
         with suppress(*LINK_ERRORS), closing(link):
