@@ -10,7 +10,6 @@ Found by the independent tester `store-final`, a model.
 - **Open:** for a change of parts, no fix is possible. Let p be the pending part, w an overwriting one and q any other. On 0.5.0, the posts
   (w, p), (q) and the posts (w), (p, q) give the same bytes in every record. The undo must remove p in the first store, and keep it in the second.
 - **Tests:** `test_undo_keeps_the_pending_part_of_a_later_post` in tests/compatibility/test_reading_store.py.
-  `test_undo_of_parts_keeps_the_pending_part_of_a_later_post` is expected to fail.
 
 **In 0.7.0.** A redo brings the part back: `test_pending_part_of_unknown_origin_is_undone_and_redone`.
-That test replaces the expected failure. See [the design](../undo-by-request.md).
+See [the design](../undo-by-request.md).
