@@ -525,9 +525,10 @@ def test_image_of_a_sole_voter_confirms_nothing_beside_later_voters(tmp_path, ad
         if not has_key:
             (image / "replica-key.pem").unlink()
         site.start_replicas(first)
+        voters = []
         for name in ("r3", "r4")[:added_count]:
             wait_until_mode(first, "joint")
-            added = add_replica(site, first, tmp_path / name)
+            voters.append(added := add_replica(site, first, tmp_path / name))
             wait_until(lambda x=name: get_status(first)["replication"]["replicas"][x]["has_vote"])
         confirm_reading(added, 41)
         site.kill_replicas(first, site.neighbor)
@@ -540,6 +541,7 @@ def test_image_of_a_sole_voter_confirms_nothing_beside_later_voters(tmp_path, ad
         assert 200 not in statuses or ",42," in export_readings(added)
         if not has_key:
             assert "`replica recover` on r1" not in str(get_status(first))
+            assert any("replica_key_refused" in list_problem_codes(each) for each in voters)
 
 
 def test_rotated_token_reads_no_status_at_a_replica_without_a_majority(site):

@@ -165,6 +165,13 @@ def test_document_with_which_no_site_starts_is_refused(directories, name, patter
     assert print_document(directories[0], name) == text
 
 
+def test_card_with_the_certificate_of_another_site_is_refused(directories, tmp_path):
+    text = (tmp_path / "sites/b/card.toml").read_text().replace('site_id = "b"', 'site_id = "a"')
+    (path := tmp_path / "card.toml").write_text(text)
+    with pytest.raises(InputError, match="this site's certificate"):
+        apply_document(directories[0], path, None, overwrite=True)
+
+
 def test_site_without_replicas_keeps_comments_and_gets_addresses(tmp_path):
     directory = create_two_site_region(tmp_path) / "sites/a"
     text = print_document(directory).replace('api_host = "127.0.0.1"', 'api_host = "::1"  # why')
