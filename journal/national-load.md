@@ -1,0 +1,70 @@
+# The national load, and a generator that keeps up with it
+
+The reference load has 400 equal sites, so it shows nothing of what a hub or a large site costs. `--national` is the yardstick for that work;
+docs/testing.md defines it. **Every figure here is from a busy 32-core machine** (load average 20 to 110), so latencies and start times are
+upper bounds. Counts and CPU times say more.
+
+## How the product fails it
+
+The product is 0.6.0 with the first fixes of 0.7.0, none of which concern hubs or large sites. Each column is one run, in which the sites had 6 shared cores
+and the clients 2 (4 and 2 in the second column, and no limit in the first).
+
+| Options after `--national` | `--sites 6 --size 0.005 --rate 300 --duration 95` | `--sites 20 --duration 75` | `--sites 100 --start-timeout 120` | `--sites 12 --size 1 --rate 25000 --duration 75 --start-timeout 150` |
+|---|---|---|---|---|
+| Hub's detectors | 100 | 1,000 | 5,000, with 38 neighbors | 20,000 |
+| Hub's start | Joint | Joint in 27 s | No step in 5 minutes | Exited; its log ends with a second `engine started`, after 126 s |
+| Errors | 0 | 0 | 19% | 32% |
+| Updates of the slowest site | 100% | 77% | 0 | 0 |
+| Neighbors used: all; worst site | 98%; 97% | 67%; 25% | 67%; 0 | 79%; 0 |
+| Batches a minute: worst edge; worst detector | 15; 15 | 1.9; 15 | 0; 0 | 0; 0 |
+| Acknowledgment to forecast | 0.44 s | Over 10 s | Over 10 s | Over 10 s |
+| Adding or retiring a detector | 14 s, by manifest | Never | Never | Never |
+| A city's 6 hours | 0.1 s | 0.9 s | 19 s | 18 s |
+| Violations | 0 | 0 | 0 | 0 |
+| Largest site's memory | | 2.0 GB | 10 GB | 17 GB |
+| Region creation | | 10 s | 32 s | 57 s, 11 GB |
+
+- Even a tiny region fails one row, since `site update --detectors` only edits the card. The first column shows that every other row can pass.
+- A twentieth of the load already fails on the hub's neighbors, updates and freshness.
+- The hub of 5,000 detectors competed with 99 other sites for 6 busy cores, so its start says little about an idle machine.
+- 400 sites with `--size 0.25` were stopped when they reached 41 GB, at the end of their start. **No run has measured 150 neighbors, or the full scale.**
+- The hard limit of file descriptors was 20,000 and could not be raised. One server process cannot hold 20,000 connections there.
+
+## Ways in which the benchmark could have flattered
+
+| Trap | What it does instead |
+|---|---|
+| Percentiles of correct responses only: a dead hub leaves a fine p99. | A failed request counts as the timeout. |
+| A hub that refuses most of its 20,000 clients can serve the rate on the others. | The fewest open connections are a row. |
+| The record had columns for 28 neighbors. | It has 32, and the count and largest lag of the others. A column for each of 150 would have tripled the record of 12 million rows. |
+| 60 s touch up to 24 batches, of a schedule of 15 a minute. | Only whole sets of batches count. The first attempt counted each complete batch, and a test showed that a cut set favors some positions: 1.0 against a true 1.9. |
+| The hub's history ended where its first post begins, so most of its 100 streams had nothing due for a minute: 7 posts a minute in a short run. | It ends a minute earlier. |
+| A second run finds the missed hours stored, and the detectors changed. | A kept region starts again from a copy. |
+| At the hub, `latest_reading` is current after the first probe, and a forecast may drift by one vehicle. | Each probe has its own detector, which must follow a tenth of the change. |
+
+One trap remains. The audit log does not say which detectors an update trained, because today it trains all of them. Once it trains only some,
+`BatchWindow.compute_detector_rate` overstates, and the log must name them. `test_update_trains_every_detector` guards that assumption.
+
+## The generator
+
+`journal/experiments/generator_cost.py` runs it over TLS against nginx, which answers subsets and whole sites with fixed tags and values.
+
+At a hub, 60% of the old generator's time went to comparing strings: each subset request allocated a flag per detector of the site and searched
+the ids linearly, and so did each of the 150 tags. A whole-site response then stalled all other requests of its process for milliseconds. And the default of 2 processes
+cannot send 100,000 requests/s at 38 µs each, however many cores there are.
+
+| CPU per request, µs; old and new alternately | Old | New |
+|---|---|---|
+| One hub, 20,000 connections, 7,400 requests/s of which 1% are whole, 4 processes | 522, 515 (83 and 85% sent late) | 105, 111 (3.9 and 1.7%) |
+| 400 equal sites, 25,000 requests/s, 2 processes | 38, 39 | 36, 37 |
+| The national load at 50,000 requests/s, 4 processes and 1 for whole sites | | 47 (0.36% late) |
+| The national load at 100,000 requests/s, 8 processes and 2, for 8 s | | 41 (0.03% late; 4.1 cores; no error; p99 1.35 ms) |
+
+The changes were measured together: lookups by the expected index or a hash, separate processes for whole large sites, one process per 12,500 requests/s,
+`epoll_pwait2` in place of two calls, and no conversion of a plain decimal, which is finite and not negative whatever its digits are. The last three gained at most 2 µs
+at equal sites, which is within the noise. Before the last change, the profile of the national load was 41% OpenSSL, 32% kernel and 23% the generator and libc, so little is left in the checks.
+Skipping a body that equals an earlier one was not needed.
+
+Two runs failed. At a load average over 50, old and new both took over 300 µs at the hub, and a first run at 100,000 requests/s against 3 nginx workers
+timed out almost every request. Its profile was 78% libcrypto: handshakes had timed out after 2 s, were repeated, and had not finished when the load
+began. Handshakes before the first request now have 10 s, and that phase lasts as long as the number of connections grows.
