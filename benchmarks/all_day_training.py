@@ -21,7 +21,7 @@ from splitcast.evaluation.dataset import restrict_manifest
 from splitcast.evaluation.metrics import compute_gain
 from splitcast.evaluation.schedule import Schedule
 from splitcast.evaluation.tables import format_gain
-from splitcast.history.time_grid import DAY_S
+from splitcast.schema.time_grid import DAY_S
 
 # (updates before the first scored forecast, updates per hour of readings)
 SHORTER_SCHEDULES = [(500, 24), (3000, 48), (12_000, 48), (2000, 240)]

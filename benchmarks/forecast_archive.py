@@ -15,15 +15,15 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
+from splitcast.admin.api_client import send_request
 from splitcast.archive import store as tables
 from splitcast.archive.recorder import RECENT_ORIGIN_COUNT, ForecastRecorder
 from splitcast.archive.records import Layout, build_records
 from splitcast.archive.scoring import TOTALS_SHAPE
-from splitcast.cluster.api_client import send_request
-from splitcast.engine.forecast import Forecast
 from splitcast.history.history import History
-from splitcast.history.time_grid import DAY_S, HOUR_S
-from splitcast.region.site_configuration import (
+from splitcast.schema.forecast import Forecast
+from splitcast.schema.time_grid import DAY_S, HOUR_S
+from splitcast.settings.site_configuration import (
     SiteConfiguration,
     get_api_url,
     load_site_configuration,

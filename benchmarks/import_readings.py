@@ -14,9 +14,9 @@ from pathlib import Path
 import click
 import numpy as np
 
-from splitcast.ingest.timestamps import format_timestamp
-from splitcast.region.readings import ReadingBlock
-from splitcast.storage.readings import ReadingStore
+from splitcast.ingest.samples.timestamps import format_timestamp
+from splitcast.schema.readings import ReadingBlock
+from splitcast.storage.readings.store import ReadingStore
 
 COMMAND = [sys.executable, "-m", "splitcast"]
 DETECTOR_IDS = tuple(f"loop-{index:03}" for index in range(50))

@@ -20,12 +20,12 @@ import click
 import numpy as np
 
 from splitcast.cli.options import EXISTING_DIRECTORY, EXISTING_FILE
-from splitcast.cluster.api_client import request_json
 from splitcast.cluster.inventory import INVENTORY_FILE, read_inventory
+from splitcast.cluster.site_requests import request_json
 from splitcast.evaluation.backtest import load_inputs, run_backtest
 from splitcast.evaluation.cases import Backtest
 from splitcast.evaluation.schedule import Schedule
-from splitcast.history.time_grid import DAY_S, HOUR_S
+from splitcast.schema.time_grid import DAY_S, HOUR_S
 
 COMMAND = [sys.executable, "-m", "splitcast"]
 START_TIMEOUT_S = 60

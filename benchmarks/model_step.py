@@ -13,11 +13,11 @@ import numpy as np
 from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
 from splitcast.model.site_model import SiteModel
-from splitcast.region.manifest import RegionParameters
 from splitcast.region.topology import build_manifest
+from splitcast.schema.region_parameters import RegionParameters
 from splitcast.simulation.topology import generate_topology
 from splitcast.simulation.traffic import generate_site_readings
-from splitcast.site.tuning import configure_process
+from splitcast.system.tuning import configure_process
 
 DAY_S = 86400
 END = 20_000 * DAY_S + 12 * 3600

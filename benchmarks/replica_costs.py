@@ -17,8 +17,8 @@ from pathlib import Path
 import psutil
 
 from benchmarks.reference_load.deployment import create_region, run_splitcast
-from splitcast.cluster.api_client import request_json
 from splitcast.cluster.inventory import ClusterSite, read_inventory
+from splitcast.cluster.site_requests import request_json
 from splitcast.errors import InputError
 from verification.signals import signal_site
 

@@ -14,10 +14,10 @@ from pathlib import Path
 
 import numpy as np
 
-from splitcast.region.readings import ReadingBlock
-from splitcast.storage.changes import ChangePlanner, run_operations
-from splitcast.storage.operations import StoreReadings
-from splitcast.storage.readings import ReadingStore
+from splitcast.schema.readings import ReadingBlock
+from splitcast.storage.readings.changes import ChangePlanner, run_operations
+from splitcast.storage.readings.operations import StoreReadings
+from splitcast.storage.readings.store import ReadingStore
 
 INTERVAL_S = 60
 DAY_S = 86_400

@@ -6,8 +6,8 @@ from pathlib import Path
 
 import psutil
 
-from splitcast.cluster.api_client import request_json
 from splitcast.cluster.inventory import ClusterSite, read_inventory
+from splitcast.cluster.site_requests import request_json
 
 
 def find_processes(site: ClusterSite) -> list[psutil.Process]:

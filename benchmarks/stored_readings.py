@@ -22,9 +22,9 @@ import numpy as np
 import psutil
 import xxhash
 
-from splitcast.region.readings import ReadingBlock
-from splitcast.storage.changes import ChangePlanner, plan_post, run_operations
-from splitcast.storage.readings import ReadingStore
+from splitcast.schema.readings import ReadingBlock
+from splitcast.storage.readings.changes import ChangePlanner, plan_post, run_operations
+from splitcast.storage.readings.store import ReadingStore
 
 COMMAND = [sys.executable, "-m", "splitcast"]
 DAY_S = 86_400

@@ -4,9 +4,9 @@ import warnings
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, Integers
 from splitcast.history.congestion import compute_free_flow_speeds
-from splitcast.history.time_grid import DAY_S, HOUR_S, SATURDAY
+from splitcast.schema.arrays import Booleans, Floats, Integers
+from splitcast.schema.time_grid import DAY_S, HOUR_S, SATURDAY
 
 EVENT_SPACING_DAYS = 12  # per group of detectors
 

@@ -3,8 +3,6 @@
 import numpy as np
 
 from pretraining.augmentation import draw_log_uniform
-from splitcast.history.arrays import Floats
-from splitcast.history.time_grid import DAY_S, HOUR_S
 from splitcast.model.window import (
     HOUR_COLUMNS,
     LABEL_COLUMNS,
@@ -12,6 +10,8 @@ from splitcast.model.window import (
     Window,
     get_column_offsets,
 )
+from splitcast.schema.arrays import Floats
+from splitcast.schema.time_grid import DAY_S, HOUR_S
 
 # Of the rows
 STORM_FRACTION = 0.04

@@ -8,9 +8,7 @@ from pretraining import augmentation
 from pretraining.augmentation import draw_log_uniform
 from pretraining.disruptions import add_disruptions
 from pretraining.networks import RoadNetwork
-from splitcast.history.arrays import Floats, Integers, average_present
 from splitcast.history.congestion import compute_free_flow_speeds
-from splitcast.history.time_grid import DAY_S, HOUR_S, TimeGrid
 from splitcast.model import correlations
 from splitcast.model.config import ModelConfig
 from splitcast.model.disclosure import DisclosureRules
@@ -24,7 +22,10 @@ from splitcast.model.road_graph import (
 )
 from splitcast.model.window import TRAINING_LAGS, Levels, Window, read_window
 from splitcast.protocol.batch_schedule import WINDOW_DAYS
-from splitcast.region.manifest import Quantity, RegionParameters
+from splitcast.schema.arrays import Floats, Integers, average_present
+from splitcast.schema.quantities import Quantity
+from splitcast.schema.region_parameters import RegionParameters
+from splitcast.schema.time_grid import DAY_S, HOUR_S, TimeGrid
 
 SITE_SHAPES = ((4, 32), (4, 32), (3, 46), (3, 46), (2, 64), (8, 16), (16, 6), (24, 3))
 MAX_DAYS = 63

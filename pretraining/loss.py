@@ -3,11 +3,11 @@
 import numpy as np
 
 from pretraining.episode import Episode
-from splitcast.history.arrays import Floats
 from splitcast.model import network
-from splitcast.model.autodiff import Tape, compute_gradients, get_value
+from splitcast.model.compiler.autodiff import Tape, compute_gradients, get_value
 from splitcast.model.features import Inputs
 from splitcast.model.parameters import MEMBERS, Tensors, select_member
+from splitcast.schema.arrays import Floats
 
 INTERVAL_LOSS_WEIGHT = 0.3
 SIDE_SIGNS = np.array([-1, 1], np.float32)[:, None, None]

@@ -7,9 +7,9 @@ Here queues form at bottlenecks and incidents, and grow against the traffic.
 import numpy as np
 
 from pretraining.networks import RoadNetwork, parse_date
-from splitcast.history.arrays import Floats
-from splitcast.history.time_grid import DAY_S
 from splitcast.region.manifest import Link
+from splitcast.schema.arrays import Floats
+from splitcast.schema.time_grid import DAY_S
 
 ROAD_COUNT, CELL_COUNT, DAY_COUNT = 6, 48, 42  # every second cell has a detector
 STEP_S, INTERVAL_S = 15, 120

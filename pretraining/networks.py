@@ -8,8 +8,9 @@ from pathlib import Path
 
 import numpy as np
 
-from splitcast.history.arrays import Floats
-from splitcast.region.manifest import Link, Quantity
+from splitcast.region.manifest import Link
+from splitcast.schema.arrays import Floats
+from splitcast.schema.quantities import Quantity
 
 MISSING_CODE = 255
 # A code is linear in this power of the value. For counts, that keeps the rounding error at a small

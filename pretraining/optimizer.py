@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from splitcast.history.arrays import Floats
+from splitcast.schema.arrays import Floats
 
 WEIGHT_DECAY = 0.05
 MOMENTUM_DECAY = 0.95

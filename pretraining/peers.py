@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Self
 
-from splitcast.history.arrays import Floats
+from splitcast.schema.arrays import Floats
 
 TIMEOUT_S = 300
 

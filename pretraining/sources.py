@@ -10,9 +10,10 @@ import scipy.io
 from scipy.sparse.csgraph import minimum_spanning_tree
 
 from pretraining.networks import RoadNetwork, parse_date
-from splitcast.history.arrays import Floats
-from splitcast.history.time_grid import DAY_S
-from splitcast.region.manifest import Link, Quantity
+from splitcast.region.manifest import Link
+from splitcast.schema.arrays import Floats
+from splitcast.schema.quantities import Quantity
+from splitcast.schema.time_grid import DAY_S
 
 AARHUS_DAY_COUNT = 61
 MIN_AARHUS_COUNT = 1.5  # mean vehicles per interval

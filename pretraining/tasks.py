@@ -4,7 +4,7 @@ import multiprocessing
 
 from pretraining.motorway import simulate_motorways
 from pretraining.networks import RoadNetwork
-from splitcast.region.manifest import Quantity
+from splitcast.schema.quantities import Quantity
 
 SHARES: tuple[tuple[str, Quantity, float], ...] = (
     ("PEMS03", "flow", 0.15),

@@ -21,12 +21,12 @@ from pretraining.loss import compute_episode_gradient
 from pretraining.optimizer import TensorOptimizer
 from pretraining.peers import TIMEOUT_S, Peers
 from pretraining.tasks import Task
-from splitcast.history.arrays import Floats
 from splitcast.model import network
 from splitcast.model.features import ENCODER_FEATURE_COUNT, FEATURES
 from splitcast.model.parameters import SHIPPED_WEIGHTS, ParameterLayout, Tensors, select_member
 from splitcast.model.window import TRAINING_LAGS
-from splitcast.site.tuning import configure_process
+from splitcast.schema.arrays import Floats
+from splitcast.system.tuning import configure_process
 
 EPISODE_POOL_SIZE = 8  # per process
 BATCHES_PER_NEW_EPISODE = 150

@@ -4,6 +4,8 @@ import pytest
 
 from tests.support.cluster import release_ports
 
+pytest_plugins = ["tests.support.api_fixtures"]
+
 # `nohup` and a shell's `&` ignore these signals, and the commands under test would inherit that.
 for number, handler in [
     (signal.SIGHUP, signal.SIG_DFL),

@@ -12,7 +12,7 @@ assert PACKAGE_DIRECTORY.parent.name == "installed"
 pin_release()
 shutil.rmtree(PACKAGE_DIRECTORY)
 
-import splitcast.site.replica.replica
+import splitcast.replica.replica
 from splitcast.model.parameters import SHIPPED_WEIGHTS, load_pretrained_weights
 
 print(*(len(load_pretrained_weights(name)) > 0 for name in SHIPPED_WEIGHTS))

@@ -16,7 +16,7 @@ from splitcast.evaluation.backtest import generate_forecasts
 from splitcast.evaluation.feeds import HIDDEN_S
 from splitcast.evaluation.schedule import Schedule
 from splitcast.evaluation.scores import Scorer
-from splitcast.history.time_grid import DAY_S, HOUR_S
+from splitcast.schema.time_grid import DAY_S, HOUR_S
 
 HISTORY_DAYS, DAY_COUNT, UPDATE_COUNT = 28, 2, 6000
 WRONG_SCALE, DROP_FACTOR = 1.25, 0.65

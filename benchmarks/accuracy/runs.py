@@ -13,8 +13,8 @@ import numpy as np
 from splitcast.evaluation.backtest import generate_forecasts, load_inputs
 from splitcast.evaluation.cases import Backtest, split_case
 from splitcast.evaluation.schedule import Schedule, build_schedule
-from splitcast.history.time_grid import DAY_S
 from splitcast.model.config import ModelConfig
+from splitcast.schema.time_grid import DAY_S
 
 TARGETS = {
     "PEMS04": "flow",

@@ -21,7 +21,7 @@ from benchmarks.dirty_feed.live import replay_scenario
 from splitcast.cli.options import EXISTING_DIRECTORY, EXISTING_FILE
 from splitcast.evaluation.backtest import load_inputs
 from splitcast.evaluation.schedule import Schedule
-from splitcast.history.time_grid import DAY_S
+from splitcast.schema.time_grid import DAY_S
 
 PORTS_PER_CLUSTER = 100
 EXPECTED_PROBLEMS = {"wrong_scale", "detectors_stuck", "detectors_implausible", "readings_masked"}

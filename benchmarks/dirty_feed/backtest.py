@@ -15,7 +15,7 @@ from splitcast.evaluation.site_runner import BacktestSite, RunOptions
 from splitcast.history.history import History
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening import screener
-from splitcast.region.annotations import Annotation
+from splitcast.settings.annotations import Annotation
 
 
 @dataclass

@@ -6,7 +6,7 @@ import numpy as np
 from msgspec import structs
 
 from splitcast.history.history import History
-from splitcast.history.time_grid import DAY_S, HOUR_S
+from splitcast.schema.time_grid import DAY_S, HOUR_S
 
 RESPONSE_TIME_S = 900
 MAX_CLOSED_RATIO, MIN_REOPENED_RATIO = 0.25, 0.75

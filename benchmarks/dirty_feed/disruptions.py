@@ -23,7 +23,7 @@ from benchmarks.dirty_feed.faults import Scenario, copy_dataset, get_site_column
 from splitcast.cli.options import EXISTING_DIRECTORY, EXISTING_FILE
 from splitcast.evaluation.backtest import load_inputs
 from splitcast.evaluation.schedule import Schedule
-from splitcast.history.time_grid import DAY_S, HOUR_S
+from splitcast.schema.time_grid import DAY_S, HOUR_S
 
 DURATION_S, RECOVERY_S, LEAD_IN_S = 5400, HOUR_S, 1800
 RESPONSE_TIME_S, RESPONSE_INTERVALS = 900, 2

@@ -15,7 +15,7 @@ from splitcast.cli.options import EXISTING_DIRECTORY, EXISTING_FILE
 from splitcast.evaluation.backtest import load_inputs
 from splitcast.evaluation.schedule import Schedule
 from splitcast.history.history import History
-from splitcast.history.time_grid import DAY_S, HOUR_S
+from splitcast.schema.time_grid import DAY_S, HOUR_S
 
 FACTORS = {"flow": (3, 1 / 3), "speed": (1.6, 1 / 1.6)}
 SCALED_COLUMNS = slice(None, None, 10)

@@ -6,8 +6,8 @@ from typing import NamedTuple
 import numpy as np
 
 from splitcast.evaluation.dataset import Dataset
-from splitcast.history.time_grid import DAY_S, HOUR_S
-from splitcast.region.readings import ReadingBlock
+from splitcast.schema.readings import ReadingBlock
+from splitcast.schema.time_grid import DAY_S, HOUR_S
 
 SPIKE_FRACTION = 0.01
 ERROR_CODES = (255, 999, 4095)  # half of the spikes; the others are SPIKE_FACTORS too high

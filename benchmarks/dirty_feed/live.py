@@ -8,7 +8,7 @@ import numpy as np
 from benchmarks.dirty_feed.backtest import Served
 from benchmarks.dirty_feed.faults import Sender
 from benchmarks.live_accuracy import run_cluster
-from splitcast.cluster.api_client import request_json
+from splitcast.cluster.site_requests import request_json
 
 
 def replay_scenario(topology, manifest, scenario, schedule, base_port):

@@ -16,9 +16,9 @@ import numpy as np
 import psutil
 
 from benchmarks.hot_site.servers import Testbed
-from splitcast.api.limits import reserve_descriptors
-from splitcast.cluster.api_client import request_json
 from splitcast.cluster.inventory import ClusterSite
+from splitcast.cluster.site_requests import request_json
+from splitcast.http.limits import reserve_descriptors
 from tests.support.cluster import get_json
 from verification.load_generator.runner import Workload, build_generator, generate_load
 from verification.record import MODES, read_requests

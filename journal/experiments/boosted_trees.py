@@ -11,13 +11,13 @@ the deviations of all sources.
 import click
 import lightgbm
 import numpy as np
-from splitcast.model.time_grid import DAY_S
 
 from splitcast.cli.options import EXISTING_DIRECTORY, EXISTING_FILE
 from splitcast.evaluation.backtest import load_inputs
 from splitcast.evaluation.feeds import HIDDEN_S, Feed
 from splitcast.evaluation.scores import SUDDEN_CHANGE_FRACTION
 from splitcast.model.features import build_inputs
+from splitcast.model.time_grid import DAY_S
 
 WARM_UP_DAYS = 7
 SOURCE_FEATURES = [0, 2, 4, 7, 11]  # deviations: recent, 3 lags, 3-hour trend

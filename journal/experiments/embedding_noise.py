@@ -9,9 +9,9 @@ because a neighbor receives each sample many times and would average fresh noise
 import os
 
 import numpy as np
-from splitcast.model.encoder import Encoder
 
 from splitcast.cli.main import main
+from splitcast.model.encoder import Encoder
 from splitcast.protocol.messages import EMBEDDING_SIZE
 
 NOISE_TABLE = np.random.default_rng(0).standard_normal((16_381, EMBEDDING_SIZE), np.float32)

@@ -15,13 +15,13 @@ messages.EMBEDDING_SIZE = int(os.environ.get("EMBEDDING_SIZE", messages.EMBEDDIN
 # ruff: noqa: E402  (the model reads EMBEDDING_SIZE at import)
 import click
 import numpy as np
-from splitcast.model.history import History
 
 from splitcast.cli.evaluate import parse_model_config
 from splitcast.cli.options import EXISTING_DIRECTORY, EXISTING_FILE
 from splitcast.evaluation.backtest import load_inputs
 from splitcast.evaluation.feeds import HIDDEN_S
 from splitcast.model.features import build_inputs
+from splitcast.model.history import History
 from splitcast.model.network import screen_embeddings
 from splitcast.model.site_model import SiteModel
 from splitcast.protocol.batch_schedule import get_batch_origins

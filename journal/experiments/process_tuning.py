@@ -21,11 +21,10 @@ from collections import deque
 from pathlib import Path
 from types import SimpleNamespace
 
-from splitcast.site.site import Site
-
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.site import process
 from splitcast.site.runtime import SiteRuntime
+from splitcast.site.site import Site
 from splitcast.transport.network import PeerNetwork
 from splitcast.transport.system_clock import read_monotonic
 

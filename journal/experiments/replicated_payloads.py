@@ -9,11 +9,6 @@ from collections import defaultdict
 from contextlib import contextmanager
 
 import numpy as np
-from splitcast.site.replica.forecasts import (
-    PublishedStep,
-    encode_publication,
-    encode_saved_publication,
-)
 
 from splitcast.engine.checkpoint import SavedState, unpack_arrays
 from splitcast.engine.engine import Engine, EngineOptions
@@ -24,6 +19,11 @@ from splitcast.region.topology import build_manifest
 from splitcast.simulation.topology import generate_topology
 from splitcast.simulation.traffic import generate_site_readings
 from splitcast.site.replica.commands import encode_checkpoint
+from splitcast.site.replica.forecasts import (
+    PublishedStep,
+    encode_publication,
+    encode_saved_publication,
+)
 
 START_WALL = 1_799_913_600 + 8 * 3600
 SITE_ID = "s004"

@@ -27,10 +27,10 @@ from urllib.parse import quote, urlencode, urlsplit
 
 import msgspec
 
-from splitcast.api.client_socket import connect_for_post, interrupt_connection, is_uploading
-from splitcast.api.forecast_schema import Forecast, Horizon, Inclusion
-from splitcast.api.readings_endpoint import IngestReply, Reading
 from splitcast.errors import InputError, SplitcastError
+from splitcast.schema.forecast_schema import Forecast, Horizon, Inclusion
+from splitcast.schema.readings_post import IngestReply, Reading
+from splitcast.system.client_socket import connect_for_post, interrupt_connection, is_uploading
 
 __all__ = [
     "ApiError",

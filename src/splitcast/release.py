@@ -50,7 +50,7 @@ def spawn_module(
     name: str, arguments: Iterable[str], blocked_signals: Iterable[signal.Signals]
 ) -> int:
     """Like `python -m name` with the pinned release. Return the pid of the new process."""
-    from splitcast.memory_file import create_memory_file  # _BOOTSTRAP runs without the package
+    from splitcast.system.memory_file import create_memory_file
 
     content = marshal.dumps((__file__, _pinned_files))
     descriptor = create_memory_file("splitcast-release", len(content))

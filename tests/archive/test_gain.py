@@ -6,8 +6,8 @@ import pytest
 from splitcast.archive.gain import build_gain_report, compute_period_gain, format_gain_report
 from splitcast.archive.records import Layout
 from splitcast.archive.store import HOURLY_TOTALS, ArchiveStore
-from splitcast.history.time_grid import DAY_S, HOUR_S
-from splitcast.region.readings import ReadingBlock
+from splitcast.schema.readings import ReadingBlock
+from splitcast.schema.time_grid import DAY_S, HOUR_S
 from tests.support.archive import START, ArchivingSite, build_configuration
 
 

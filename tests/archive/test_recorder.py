@@ -16,7 +16,7 @@ from splitcast.archive.store import (
     ArchiveStore,
 )
 from splitcast.errors import StorageError
-from splitcast.history.time_grid import DAY_S, HOUR_S
+from splitcast.schema.time_grid import DAY_S, HOUR_S
 from tests.support.api import build_forecast
 from tests.support.archive import START, ArchivingSite, build_configuration
 from tests.support.cluster import wait_until

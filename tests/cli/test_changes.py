@@ -14,22 +14,22 @@ import pytest
 from click.testing import CliRunner
 from msgspec import msgpack
 
+from splitcast.admin.document_editing import ReadingWriter
 from splitcast.cli.changes import ReadingEditor
 from splitcast.cli.main import SITE_COMMANDS
 from splitcast.cluster.history import generate_site_history
 from splitcast.errors import InputError
-from splitcast.ingest.timestamps import format_timestamp
+from splitcast.ingest.samples.timestamps import format_timestamp
 from splitcast.region.manifest_file import MANIFEST_FILE
-from splitcast.region.readings import ReadingParts
-from splitcast.site.loss_monitor import LossMonitor
-from splitcast.site.replica.editing import ReadingWriter
-from splitcast.storage.changes import ChangePlanner, plan_post, run_operations
-from splitcast.storage.checkpoints import CheckpointStore
-from splitcast.storage.checksums import add_checksum
-from splitcast.storage.commit_marker import open_version_marker
-from splitcast.storage.lock import lock_site_directory
-from splitcast.storage.readings import ReadingStore
-from splitcast.storage.records import Metadata
+from splitcast.schema.readings import ReadingParts
+from splitcast.storage.common.checksums import add_checksum
+from splitcast.storage.common.commit_marker import open_version_marker
+from splitcast.storage.common.lock import lock_site_directory
+from splitcast.storage.readings.changes import ChangePlanner, plan_post, run_operations
+from splitcast.storage.readings.records import Metadata
+from splitcast.storage.readings.store import ReadingStore
+from splitcast.storage.steps.checkpoints import CheckpointStore
+from splitcast.worker.monitors.loss_monitor import LossMonitor
 from tests.support.cluster import COMMAND, create_region, run_command, start_command, wait_until
 from tests.support.readings import START, create_block, create_flows, create_sites, get_cells
 from tests.support.restore import invoke_site_command
@@ -223,7 +223,7 @@ def test_deletion_of_only_a_pending_part_takes_effect(site):
 
 def test_command_at_a_stopped_site_holds_no_write_transaction(site, monkeypatch):
     """If it were suspended in one, the site could not start."""
-    monkeypatch.delattr("splitcast.storage.environment.Environment.begin_write")
+    monkeypatch.delattr("splitcast.storage.common.environment.Environment.begin_write")
     assert "180 readings deleted" in invoke_command("delete", site, "--detectors", "a", "--yes")
 
 

@@ -2,8 +2,8 @@
 
 import csv
 
-from splitcast.region.annotations import read_annotations
 from splitcast.region.manifest_file import read_manifest
+from splitcast.settings.annotations import read_annotations
 from tests.support.cluster import (
     create_region,
     create_two_site_region,

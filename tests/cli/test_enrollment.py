@@ -10,23 +10,23 @@ import pytest
 from click.testing import CliRunner
 from msgspec.structs import replace
 
-from splitcast.api.tls import ServerContexts
+from splitcast.admin import site_directory
 from splitcast.cli import cluster, credentials, enrollment, membership, region
-from splitcast.cluster import site_directory
 from splitcast.errors import InputError
+from splitcast.http.tls import ServerContexts
 from splitcast.region.certificates import read_certificate
 from splitcast.region.detector_details import read_detector_details
-from splitcast.region.files import replace_file, write_toml
+from splitcast.region.fingerprints import compute_fingerprint
 from splitcast.region.manifest import compute_manifest_digest, matches_manifest_digest
 from splitcast.region.manifest_file import read_manifest, write_manifest
 from splitcast.region.membership import read_card
-from splitcast.region.site_configuration import (
-    compute_fingerprint,
+from splitcast.region.topology import extract_site_manifests
+from splitcast.settings.site_configuration import (
     load_site_configuration,
     read_settings,
     write_settings,
 )
-from splitcast.region.topology import extract_site_manifests
+from splitcast.system.files import replace_file, write_toml
 
 MANIFEST = Path("region.toml")
 

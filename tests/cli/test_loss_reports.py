@@ -10,16 +10,16 @@ from msgspec.structs import replace
 
 from splitcast.engine.recovery import LostSpan
 from splitcast.errors import InputError
-from splitcast.ingest.timestamps import format_timestamp
-from splitcast.site.loss_monitor import LossMonitor
-from splitcast.storage.checkpoints import CheckpointStore
-from splitcast.storage.commit_marker import open_version_marker
-from splitcast.storage.loss_report import LOSS_FILE
-from splitcast.storage.readings import ReadingStore
+from splitcast.ingest.samples.timestamps import format_timestamp
+from splitcast.storage.common.commit_marker import open_version_marker
+from splitcast.storage.readings.loss_report import LOSS_FILE
+from splitcast.storage.readings.store import ReadingStore
+from splitcast.storage.steps.checkpoints import CheckpointStore
+from splitcast.worker.monitors.loss_monitor import LossMonitor
 from tests.cli.test_changes import invoke_command
 from tests.compatibility.test_reading_store import open_fixture
-from tests.storage.test_backup import corrupt_flow, write_flow
-from tests.storage.test_checkpoints import build_step
+from tests.storage.backup.test_backup import corrupt_flow, write_flow
+from tests.storage.steps.test_checkpoints import build_step
 from tests.support.cluster import run_command
 from tests.support.readings import START, create_block, create_sites
 
@@ -29,7 +29,9 @@ def reboot_machine(tmp_path, monkeypatch):
     def clear_memory():
         shutil.rmtree(tmp_path / "memory", ignore_errors=True), (tmp_path / "memory").mkdir()
 
-    monkeypatch.setattr("splitcast.storage.commit_marker.WITNESS_DIRECTORY", tmp_path / "memory")
+    monkeypatch.setattr(
+        "splitcast.storage.common.commit_marker.WITNESS_DIRECTORY", tmp_path / "memory"
+    )
     clear_memory()
     return clear_memory
 
@@ -58,7 +60,7 @@ def interrupt_restore(monkeypatch, *arguments):
 
     lines = []
     with monkeypatch.context() as patch, pytest.raises(InputError, match="interrupted"):
-        patch.setattr("splitcast.storage.backup._create_readings_mark", raise_error)
+        patch.setattr("splitcast.storage.backup.backup_file._create_readings_mark", raise_error)
         patch.setattr("click.echo", lines.append)
         invoke_command("restore", *arguments)
     return "\n".join(lines)

@@ -1,7 +1,7 @@
 from contextlib import ExitStack
 
-from splitcast.region.files import lock_file
 from splitcast.region.manifest_file import read_manifest
+from splitcast.system.files import lock_file
 from tests.support.cluster import create_region, start_command
 
 

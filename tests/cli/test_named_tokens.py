@@ -5,10 +5,10 @@ from hashlib import sha256
 import pytest
 from click.testing import CliRunner
 
-from splitcast.api.authentication import TokenVerifier
+from splitcast.admin.site_directory import create_settings
 from splitcast.cli.named_tokens import add_token, list_tokens, revoke_token
-from splitcast.cluster.site_directory import create_settings
-from splitcast.region.site_configuration import read_settings, write_settings
+from splitcast.http.authentication import TokenVerifier
+from splitcast.settings.site_configuration import read_settings, write_settings
 
 
 @pytest.fixture

@@ -11,10 +11,10 @@ from splitcast.cluster.history import generate_site_history
 from splitcast.cluster.inventory import build_inventory
 from splitcast.cluster.provisioning import STAGING_DIRECTORY, create_region_directory
 from splitcast.errors import InputError
-from splitcast.region.readings import ReadingBlock
-from splitcast.region.site_configuration import load_site_configuration
-from splitcast.storage.lock import lock_site_directory
-from splitcast.storage.readings import ReadingStore
+from splitcast.schema.readings import ReadingBlock
+from splitcast.settings.site_configuration import load_site_configuration
+from splitcast.storage.common.lock import lock_site_directory
+from splitcast.storage.readings.store import ReadingStore
 from tests.support.cluster import start_command, wait_until
 
 REGION = Path("region")

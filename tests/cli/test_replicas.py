@@ -7,16 +7,17 @@ from types import SimpleNamespace
 import pytest
 from click.testing import CliRunner
 
+from splitcast.admin import replica_directory
+from splitcast.admin.document_editing import ReadingWriter
+from splitcast.admin.site_directory import update_card
 from splitcast.cli import replicas
-from splitcast.cluster import history, replica_directory
-from splitcast.cluster.site_directory import update_card
+from splitcast.cluster import history
 from splitcast.errors import InputError
 from splitcast.region.membership import read_card
-from splitcast.region.replica_settings import ReplicaSettings, read_replica_settings
 from splitcast.replication.messages import MemberChange
-from splitcast.site.replica.editing import ReadingWriter
-from splitcast.storage.lock import is_site_running, lock_site_directory
-from splitcast.storage.readings import ReadingStore
+from splitcast.settings.replica_settings import ReplicaSettings, read_replica_settings
+from splitcast.storage.common.lock import is_site_running, lock_site_directory
+from splitcast.storage.readings.store import ReadingStore
 from tests.support.cluster import (
     create_region,
     create_two_site_region,

@@ -6,14 +6,14 @@ from contextlib import closing
 import numpy as np
 import pytest
 
+from splitcast.admin.document_editing import ReadingWriter
 from splitcast.errors import InputError
-from splitcast.ingest.timestamps import format_timestamp
-from splitcast.region.site_configuration import load_site_configuration
-from splitcast.site.history_loader import create_history_loader
-from splitcast.site.replica.editing import ReadingWriter
-from splitcast.storage.changes import plan_post
-from splitcast.storage.operations import decode_operation, encode_operation
-from splitcast.storage.readings import ReadingStore
+from splitcast.ingest.samples.timestamps import format_timestamp
+from splitcast.settings.site_configuration import load_site_configuration
+from splitcast.storage.readings.changes import plan_post
+from splitcast.storage.readings.operations import decode_operation, encode_operation
+from splitcast.storage.readings.store import ReadingStore
+from splitcast.worker.history_loader import create_history_loader
 from tests.support.cluster import run_command
 from tests.support.readings import START, create_block, create_sites, get_cells
 from tests.support.restore import invoke_site_command, list_remedies, run_remedies
@@ -207,7 +207,7 @@ def test_restore_keeps_corrections_that_are_posted_while_it_runs(site, tmp_path,
 
 
 def test_large_screening_snapshot_is_restored_only_through_operations(site, tmp_path, monkeypatch):
-    monkeypatch.setattr("splitcast.storage.restoration.MAX_SHARED_SCREENING_BYTES", 2)
+    monkeypatch.setattr("splitcast.storage.backup.restoration.MAX_SHARED_SCREENING_BYTES", 2)
     (site / "state/screening.msgpack").write_bytes(b"saved")
     invoke_command("backup", site, tmp_path / "backup.zip")
     shutil.rmtree(site / "state/readings")

@@ -6,7 +6,7 @@ from contextlib import ExitStack, closing
 import pytest
 
 from splitcast.errors import StorageError
-from splitcast.storage.readings import ReadingStore
+from splitcast.storage.readings.store import ReadingStore
 from tests.cli.test_changes import invoke_command
 from tests.support.cluster import run_command
 from tests.support.readings import create_block, create_sites

@@ -15,8 +15,8 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
+from splitcast.admin.api_client import send_request
 from splitcast.client import ApiError, Client, IngestReply, SupersededError, UnavailableError
-from splitcast.cluster.api_client import send_request
 from splitcast.errors import InputError
 from tests.support.cluster import wait_until
 

@@ -8,18 +8,18 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from splitcast.api.limits import ApiLimits
 from splitcast.cluster.feeder import FeedClock, Feeder, create_file_source, create_synthetic_source
 from splitcast.cluster.inventory import ClusterSite
 from splitcast.errors import StorageError
+from splitcast.http.limits import ApiLimits
 from splitcast.ingest.request import parse_readings_request
 from splitcast.region.parameters import create_parameters
-from splitcast.region.readings import ReadingBlock
-from splitcast.region.site_configuration import get_api_url
 from splitcast.region.topology import build_manifest
+from splitcast.schema.readings import ReadingBlock
+from splitcast.settings.site_configuration import get_api_url
 from splitcast.simulation.topology import generate_topology
 from splitcast.simulation.traffic import SiteTraffic
-from splitcast.storage.operations import OperationResult
+from splitcast.storage.readings.operations import OperationResult
 from tests.support.api import READ_TOKEN, WRITE_TOKEN, RunningApi, build_forecast
 from tests.support.cluster import wait_until
 from tests.support.readings import create_configuration, get_cells

@@ -4,7 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from splitcast.cluster import health
-from splitcast.region.manifest import Link, Manifest, RegionParameters, SiteEntry
+from splitcast.region.manifest import Link, Manifest, SiteEntry
+from splitcast.schema.region_parameters import RegionParameters
 
 MANIFEST = Manifest(
     revision=3,

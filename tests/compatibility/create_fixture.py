@@ -17,7 +17,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from splitcast.protocol import messages
-from splitcast.region.site_configuration import (
+from splitcast.settings.site_configuration import (
     API_KEY_FILE,
     IDENTITY_FILE,
     read_settings,

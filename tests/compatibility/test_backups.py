@@ -5,8 +5,8 @@ from contextlib import closing
 
 import pytest
 
-from splitcast.region.readings import ReadingBlock
-from splitcast.storage.readings import ReadingStore
+from splitcast.schema.readings import ReadingBlock
+from splitcast.storage.readings.store import ReadingStore
 from tests.compatibility.support import extract_fixture
 from tests.support.restore import invoke_site_command, run_remedies
 

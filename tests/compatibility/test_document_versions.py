@@ -3,8 +3,12 @@
 import pytest
 
 from splitcast.errors import InputError
-from splitcast.ingest.source import SourceDescription, read_saved_descriptions, save_description
-from splitcast.region.annotations import encode_annotations, read_annotations
+from splitcast.ingest.samples.source import (
+    SourceDescription,
+    read_saved_descriptions,
+    save_description,
+)
+from splitcast.settings.annotations import encode_annotations, read_annotations
 
 ANNOTATION = 'id = "x"\nkind = "confirmed_level"\ndetectors = ["a"]\nstart = "2024-03-14T08:00:00Z"'
 

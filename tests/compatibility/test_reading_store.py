@@ -8,15 +8,15 @@ from pathlib import Path
 import pytest
 
 from splitcast.errors import InputError
-from splitcast.region.readings import ReadingParts
-from splitcast.storage import posts
-from splitcast.storage.backup import create_backup, restore_backup
-from splitcast.storage.changes import ChangePlanner, plan_post, run_operations
-from splitcast.storage.commit_marker import open_version_marker
-from splitcast.storage.lock import lock_site_directory
-from splitcast.storage.readings import ReadingStore
-from splitcast.storage.store_format import convert_format
-from splitcast.storage.writer_process import WriterProcess
+from splitcast.schema.readings import ReadingParts
+from splitcast.storage.backup.backup_file import create_backup, restore_backup
+from splitcast.storage.common.commit_marker import open_version_marker
+from splitcast.storage.common.lock import lock_site_directory
+from splitcast.storage.readings import posts
+from splitcast.storage.readings.changes import ChangePlanner, plan_post, run_operations
+from splitcast.storage.readings.store import ReadingStore
+from splitcast.storage.readings.store_format import convert_format
+from splitcast.storage.readings.writer_process import WriterProcess
 from tests.support.readings import START, create_block, create_flows, create_sites, get_cells
 from tests.support.restore import restore_and_compare
 

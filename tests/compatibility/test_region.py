@@ -5,8 +5,8 @@ from contextlib import ExitStack, closing
 
 import pytest
 
-from splitcast.region.annotations import read_annotations
-from splitcast.storage.readings import ReadingStore
+from splitcast.settings.annotations import read_annotations
+from splitcast.storage.readings.store import ReadingStore
 from tests.compatibility.create_region_fixture import post_csv
 from tests.compatibility.support import extract_fixture, move_replica, move_site
 from tests.support.cluster import (

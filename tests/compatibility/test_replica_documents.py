@@ -6,15 +6,15 @@ from pathlib import Path
 
 import pytest
 
-from splitcast.cluster import diagnosis
-from splitcast.region import files
+from splitcast.admin import diagnosis
 from splitcast.region.documents import DOCUMENT_NAMES
-from splitcast.region.site_configuration import load_site_configuration, read_settings
+from splitcast.replica import document_cache, migration
+from splitcast.replica.document_cache import list_ignored_files, read_cached_values
+from splitcast.replica.migration import upgrade_directory
 from splitcast.replication.configuration import Configuration, Item
-from splitcast.site.replica import document_cache, migration
-from splitcast.site.replica.document_cache import list_ignored_files, read_cached_values
-from splitcast.site.replica.migration import upgrade_directory
-from splitcast.storage.replica_log import read_log
+from splitcast.settings.site_configuration import load_site_configuration, read_settings
+from splitcast.storage.replica_log.store import read_log
+from splitcast.system import files
 from tests.compatibility.support import extract_fixture
 from tests.support.documents import ANNOTATION
 

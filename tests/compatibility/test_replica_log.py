@@ -6,11 +6,11 @@ from contextlib import ExitStack, closing
 import pytest
 from msgspec import msgpack
 
-from splitcast.storage.changes import ChangePlanner, run_operations
-from splitcast.storage.chunks import create_chunk
-from splitcast.storage.layers import Layer
-from splitcast.storage.operations import decode_operation
-from splitcast.storage.readings import ReadingStore
+from splitcast.storage.readings.changes import ChangePlanner, run_operations
+from splitcast.storage.readings.chunks import create_chunk
+from splitcast.storage.readings.layers import Layer
+from splitcast.storage.readings.operations import decode_operation
+from splitcast.storage.readings.store import ReadingStore
 from tests.compatibility.support import extract_fixture, move_replica
 from tests.support.cluster import (
     get_json,

@@ -2,7 +2,7 @@
 
 from contextlib import ExitStack
 
-from splitcast.region.site_configuration import read_settings
+from splitcast.settings.site_configuration import read_settings
 from tests.compatibility.support import extract_fixture, move_replica
 from tests.support.cluster import get_json, reserve_ports, send_request, start_command, wait_until
 from tests.support.replicas import export_readings

@@ -14,14 +14,14 @@ from splitcast.cluster.inventory import read_inventory
 from splitcast.region.certificates import generate_peer_identity
 from splitcast.region.manifest_file import read_manifest
 from splitcast.region.membership import read_card
-from splitcast.region.site_configuration import (
+from splitcast.settings.site_configuration import (
     get_api_url,
     load_site_configuration,
     read_settings,
     write_settings,
 )
-from splitcast.storage.checkpoints import CheckpointStore
-from splitcast.storage.readings import ReadingStore
+from splitcast.storage.readings.store import ReadingStore
+from splitcast.storage.steps.checkpoints import CheckpointStore
 from tests.compatibility.support import extract_fixture
 from tests.support.cluster import get_json, reserve_ports, run_command, start_command, wait_until
 

@@ -7,9 +7,9 @@ import msgspec
 import pytest
 
 import splitcast
+from splitcast.replica.commands import COMMAND_DECODER, Barrier, ChangeReadings, RecordLoss
 from splitcast.replication.messages import MemberChange
-from splitcast.site.replica.commands import COMMAND_DECODER, Barrier, ChangeReadings, RecordLoss
-from splitcast.storage.operations import DeleteReadings, ExpireReadings, decode_operation
+from splitcast.storage.readings.operations import DeleteReadings, ExpireReadings, decode_operation
 
 # Release 0.6.0 encoded these records.
 COMMANDS = [

@@ -9,9 +9,9 @@ from pathlib import Path
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from splitcast.api.limits import ApiCounters
-from splitcast.api.metrics import encode_metrics_response
-from splitcast.problems import Problem
+from splitcast.http.limits import ApiCounters
+from splitcast.schema.problems import Problem
+from splitcast.server.metrics import encode_metrics_response
 from tests.support.api import build_status
 
 ROOT = Path(__file__).parents[2]

@@ -3,7 +3,7 @@ from contextlib import closing
 from pathlib import Path
 
 from splitcast.archive.store import FORECASTS, MAX_TIME, ArchiveStore
-from splitcast.ingest.timestamps import format_timestamp
+from splitcast.ingest.samples.timestamps import format_timestamp
 from tests.support.cluster import create_region, get_json, run_cluster, wait_until
 
 

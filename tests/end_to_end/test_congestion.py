@@ -1,6 +1,6 @@
 import numpy as np
 
-from splitcast.history.time_grid import DAY_S
+from splitcast.schema.time_grid import DAY_S
 from tests.model.support import generate_flows, generate_speeds
 from tests.support.cluster import create_region, run_cluster
 from tests.support.readings import START

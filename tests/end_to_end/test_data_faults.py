@@ -12,12 +12,12 @@ import numpy as np
 import pytest
 
 from splitcast.engine.checkpoint import Provenance
-from splitcast.ingest.timestamps import format_timestamp
-from splitcast.region.site_files import lock_site_files
-from splitcast.storage.checkpoints import CheckpointStore
-from splitcast.storage.commit_marker import open_version_marker
-from splitcast.storage.lock import is_site_running
-from splitcast.storage.readings import ReadingStore
+from splitcast.ingest.samples.timestamps import format_timestamp
+from splitcast.settings.site_files import lock_site_files
+from splitcast.storage.common.commit_marker import open_version_marker
+from splitcast.storage.common.lock import is_site_running
+from splitcast.storage.readings.store import ReadingStore
+from splitcast.storage.steps.checkpoints import CheckpointStore
 from tests.support.cluster import (
     create_region,
     create_two_site_region,

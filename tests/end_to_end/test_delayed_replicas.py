@@ -11,8 +11,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from splitcast.cluster.inventory import build_inventory
-from splitcast.region.replica_settings import read_replica_settings
-from splitcast.region.site_configuration import read_settings, write_listen_settings
+from splitcast.settings.replica_settings import read_replica_settings
+from splitcast.settings.site_configuration import read_settings, write_listen_settings
 from tests.support.cluster import (
     create_two_site_region,
     get_json,

@@ -9,7 +9,7 @@ from urllib.request import Request, urlopen
 from playwright.sync_api import expect
 
 from splitcast.cluster.site_process import find_site_processes
-from splitcast.region.site_configuration import get_api_url, read_settings
+from splitcast.settings.site_configuration import get_api_url, read_settings
 from tests.support.browser import open_page
 from tests.support.cluster import reserve_ports, run_command, start_command, wait_until
 

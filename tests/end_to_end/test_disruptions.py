@@ -5,7 +5,7 @@ import time
 import numpy as np
 import pytest
 
-from splitcast.ingest.timestamps import format_timestamp
+from splitcast.ingest.samples.timestamps import format_timestamp
 from tests.history.support import DAY_S, HOUR_S
 from tests.support.cluster import create_region, run_cluster, send_request, wait_until
 

@@ -12,7 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from splitcast.client import ApiError, Client, Reading
-from splitcast.ingest.timestamps import format_timestamp
+from splitcast.ingest.samples.timestamps import format_timestamp
 from tests.support.cluster import (
     create_two_site_region,
     run_cluster,

@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from splitcast.ingest.timestamps import format_timestamp
+from splitcast.ingest.samples.timestamps import format_timestamp
 from tests.support.cluster import (
     create_region,
     run_cluster,

@@ -4,9 +4,9 @@ from contextlib import closing
 from pathlib import Path
 from types import SimpleNamespace
 
-from splitcast.site.replica.editing import ReadingWriter
-from splitcast.storage.changes import ChangePlanner, run_operations
-from splitcast.storage.readings import ReadingStore
+from splitcast.admin.document_editing import ReadingWriter
+from splitcast.storage.readings.changes import ChangePlanner, run_operations
+from splitcast.storage.readings.store import ReadingStore
 from tests.end_to_end.test_outdated_replicas import add_replica
 from tests.support.cluster import wait_until_mode
 from tests.support.readings import create_block

@@ -46,7 +46,7 @@ def test_new_worker_and_late_imports_use_the_running_release(tmp_path, is_delete
         # The XML reader and the metrics are imported at their first use.
         assert send_request(site, "/v1/readings", "<unknown/>", "application/xml").status == 400
         assert b"splitcast_step" in send_request(site, "/metrics").body
-        expected_page = (PACKAGE_DIRECTORY / "api/dashboard/index.html").read_bytes()
+        expected_page = (PACKAGE_DIRECTORY / "server/dashboard/index.html").read_bytes()
         assert send_request(site, "/").body == expected_page
         (worker,) = psutil.Process(process.pid).children()
         api_port = int(site.url.rpartition(":")[2])
@@ -59,7 +59,7 @@ import importlib._bootstrap, os, threading
 from splitcast.cli.main import main
 
 def hold_lock():
-    with importlib._bootstrap._ModuleLockManager("splitcast.ingest.xml_formats"):
+    with importlib._bootstrap._ModuleLockManager("splitcast.ingest.formats.xml_formats"):
         threading.Event().wait()
 
 os.register_at_fork(after_in_parent=lambda: threading.Thread(target=hold_lock, daemon=True).start())

@@ -9,8 +9,8 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from splitcast.region.site_configuration import load_site_configuration
-from splitcast.storage import backup
+from splitcast.settings.site_configuration import load_site_configuration
+from splitcast.storage.backup import backup_file
 from tests.support.cluster import (
     create_two_site_region,
     get_json,
@@ -138,15 +138,17 @@ def test_restored_site_rejects_an_edit_before_its_first_start(site, tmp_path):
 def test_interrupted_restore_leaves_no_site_without_recorded_parameters(
     site, tmp_path, monkeypatch
 ):
-    def interrupt_after_settings(path, *arguments, replace_file=backup.replace_file):
+    def interrupt_after_settings(path, *arguments, replace_file=backup_file.replace_file):
         replace_file(path, *arguments)
         if path == tmp_path / "copy/site.toml":
             raise KeyboardInterrupt
 
     run_command("site", "backup", site.directory, tmp_path / "backup.zip")
-    monkeypatch.setattr(backup, "replace_file", interrupt_after_settings)
+    monkeypatch.setattr(backup_file, "replace_file", interrupt_after_settings)
     with pytest.raises(KeyboardInterrupt):
-        backup.restore_backup(backup_path=tmp_path / "backup.zip", site_directory=tmp_path / "copy")
+        backup_file.restore_backup(
+            backup_path=tmp_path / "backup.zip", site_directory=tmp_path / "copy"
+        )
     path = tmp_path / "copy/region.toml"
     path.write_text(path.read_text().replace('"UTC"', '"Asia/Tokyo"'))
     assert load_site_configuration(path.parent).manifest.parameters.time_zone == "UTC"

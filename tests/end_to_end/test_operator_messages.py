@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from splitcast.cluster.inventory import build_inventory
-from splitcast.region.site_configuration import read_settings, write_settings
+from splitcast.settings.site_configuration import read_settings, write_settings
 from tests.support.cluster import (
     create_two_site_region,
     get_json,

@@ -16,19 +16,19 @@ import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from splitcast.admin.document_editing import edit_settings, edit_site
 from splitcast.region.certificates import generate_peer_identity
-from splitcast.region.files import replace_file
 from splitcast.region.manifest_file import read_manifest, write_manifest
 from splitcast.region.membership import read_card
-from splitcast.region.replica_settings import read_replica_settings
-from splitcast.region.site_configuration import read_settings
-from splitcast.site import fencing
-from splitcast.site.replica.editing import edit_settings, edit_site
-from splitcast.storage.checksums import add_checksum
-from splitcast.storage.lock import lock_site_directory
-from splitcast.storage.readings import ReadingStore
-from splitcast.storage.records import Metadata
-from splitcast.storage.replica_log import read_log
+from splitcast.settings.replica_settings import read_replica_settings
+from splitcast.settings.site_configuration import read_settings
+from splitcast.storage.common.checksums import add_checksum
+from splitcast.storage.common.lock import lock_site_directory
+from splitcast.storage.readings.records import Metadata
+from splitcast.storage.readings.store import ReadingStore
+from splitcast.storage.replica_log.store import read_log
+from splitcast.system.files import replace_file
+from splitcast.worker import fencing
 from tests.support.cluster import (
     create_two_site_region,
     get_json,

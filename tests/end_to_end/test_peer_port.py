@@ -18,7 +18,7 @@ from splitcast.protocol.messages import (
     encode_hello,
 )
 from splitcast.region.certificates import generate_peer_identity
-from splitcast.region.site_configuration import load_site_configuration
+from splitcast.settings.site_configuration import load_site_configuration
 from splitcast.transport.machine import MAX_INBOUND_ATTEMPTS
 from tests.support.cluster import create_region, get_json, start_command, wait_until
 

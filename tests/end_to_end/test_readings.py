@@ -9,8 +9,8 @@ from urllib.parse import urlsplit
 import psutil
 import pytest
 
-from splitcast.ingest.timestamps import format_timestamp
-from splitcast.storage.lock import is_site_running
+from splitcast.ingest.samples.timestamps import format_timestamp
+from splitcast.storage.common.lock import is_site_running
 from tests.support.cluster import (
     create_region,
     run_cluster,

@@ -8,10 +8,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from splitcast.cluster import diagnosis
-from splitcast.engine.status import SiteStatus
+from splitcast.admin import diagnosis
 from splitcast.region.manifest_file import read_manifest, write_manifest
-from splitcast.region.site_configuration import load_site_configuration
+from splitcast.schema.status import SiteStatus
+from splitcast.settings.site_configuration import load_site_configuration
 from tests.support.cluster import (
     create_two_site_region,
     list_problems,

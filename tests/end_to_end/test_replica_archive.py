@@ -4,7 +4,7 @@ import shutil
 import signal
 from pathlib import Path
 
-from splitcast.ingest.timestamps import format_timestamp
+from splitcast.ingest.samples.timestamps import format_timestamp
 from tests.support.cluster import (
     create_two_site_region,
     get_json,

@@ -12,14 +12,14 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from splitcast.cluster.replica_directory import convert_site
-from splitcast.region.files import replace_file
-from splitcast.region.replica_settings import (
+from splitcast.admin.replica_directory import convert_site
+from splitcast.replica.keys import read_registry
+from splitcast.settings.replica_settings import (
     ReplicaSettings,
     read_replica_settings,
     write_replica_settings,
 )
-from splitcast.site.replica.keys import read_registry
+from splitcast.system.files import replace_file
 from tests.support.cluster import (
     get_json,
     reserve_ports,

@@ -4,7 +4,7 @@ import shutil
 import signal
 from pathlib import Path
 
-from splitcast.storage.loss_report import LOSS_FILE
+from splitcast.storage.readings.loss_report import LOSS_FILE
 from tests.end_to_end.test_outdated_replicas import list_problem_codes, stop_replicas
 from tests.support.cluster import get_json, run_command, wait_until
 from tests.support.replicas import run_site, wait_for_roles

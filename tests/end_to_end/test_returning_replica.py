@@ -9,7 +9,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from splitcast.region.replica_settings import read_replica_settings
+from splitcast.settings.replica_settings import read_replica_settings
 from tests.support.cluster import run_command, send_request, start_command, wait_until
 from tests.support.replicas import export_readings, post_reading, run_site, wait_for_roles
 from verification.signals import signal_site

@@ -11,9 +11,9 @@ from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
-from splitcast.api.certificate_expiry import list_expiry_problems, read_validity
 from splitcast.cluster.inventory import ClusterSite, build_inventory
-from splitcast.region.files import replace_file
+from splitcast.http.certificate_expiry import list_expiry_problems, read_validity
+from splitcast.system.files import replace_file
 from tests.support.cluster import (
     create_region,
     get_json,

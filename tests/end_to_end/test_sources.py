@@ -4,7 +4,7 @@ import signal
 import time
 from pathlib import Path
 
-from splitcast.ingest.timestamps import format_timestamp
+from splitcast.ingest.samples.timestamps import format_timestamp
 from tests.support.cluster import create_region, run_cluster, run_command, send_request, wait_until
 from tests.support.readings import create_sites
 

@@ -16,7 +16,7 @@ from splitcast.cluster.site_process import (
     find_site_processes,
     start_processes,
 )
-from splitcast.region.files import lock_file
+from splitcast.system.files import lock_file
 from tests.support.cluster import (
     create_region,
     create_two_site_region,

@@ -7,9 +7,9 @@ from msgspec import msgpack
 
 from splitcast.engine.checkpoint import Checkpoint, Provenance, SavedState
 from splitcast.engine.report import build_status
-from splitcast.region.manifest import RegionParameters
-from splitcast.site.neighbor_problems import list_neighbor_problems
-from splitcast.storage.checkpoints import CheckpointStore
+from splitcast.schema.region_parameters import RegionParameters
+from splitcast.storage.steps.checkpoints import CheckpointStore
+from splitcast.worker.monitors.neighbor_problems import list_neighbor_problems
 from tests.support.engine import FIRST, SECOND, START_WALL, EngineDriver
 
 

@@ -1,7 +1,7 @@
 import pytest
 
 from splitcast.engine.checkpoint import Provenance, SavedState
-from splitcast.protocol.clock import Instant
+from splitcast.schema.instant import Instant
 from tests.support.engine import FIRST, INCARNATION, SECOND, START_WALL, EngineDriver
 from tests.support.frames import GRADIENT, LIVE, TRAINING, create_message
 

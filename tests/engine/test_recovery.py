@@ -12,9 +12,9 @@ from splitcast.engine.recovery import POLL_INTERVAL_S
 from splitcast.engine.report import build_status
 from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
-from splitcast.protocol.clock import Instant
 from splitcast.protocol.messages import PeerRecord, decode_frames
-from splitcast.region.manifest import RegionParameters
+from splitcast.schema.instant import Instant
+from splitcast.schema.region_parameters import RegionParameters
 from tests.support.engine import FIRST, INCARNATION, SECOND, EngineDriver
 
 

@@ -6,7 +6,7 @@ import pytest
 from splitcast.errors import InputError
 from splitcast.evaluation.dataset import build_dataset
 from splitcast.evaluation.feeds import create_feeds
-from splitcast.region.readings import ReadingBlock
+from splitcast.schema.readings import ReadingBlock
 from tests.history.support import get_labels
 from tests.support.backtest import START, create_inputs
 

@@ -7,9 +7,10 @@ import numpy as np
 
 from splitcast.history.adjustments import Estimates, adjust_forecasts
 from splitcast.history.history import History
-from splitcast.region.annotations import Annotation
-from splitcast.region.manifest import Link, RegionParameters
-from splitcast.region.readings import ReadingBlock
+from splitcast.region.manifest import Link
+from splitcast.schema.readings import ReadingBlock
+from splitcast.schema.region_parameters import RegionParameters
+from splitcast.settings.annotations import Annotation
 
 HOUR_S, DAY_S = 3600, 86400
 MONDAY = 1_704_067_200  # 2024-01-01T00:00:00Z

@@ -7,7 +7,7 @@ import pytest
 from splitcast.errors import InputError
 from splitcast.history.annotation_request import AnnotationRequest, plan_annotation
 from splitcast.history.history import History
-from splitcast.region.annotations import (
+from splitcast.settings.annotations import (
     ANNOTATIONS_FILE,
     decode_annotations,
     read_annotations,
@@ -71,7 +71,7 @@ def test_confirmation_of_a_shift_does_not_accept_an_earlier_fault():
 
 
 def test_past_annotations_are_removed_only_above_the_maximum(monkeypatch):
-    monkeypatch.setattr("splitcast.region.annotations.MAX_ANNOTATIONS", 3)
+    monkeypatch.setattr("splitcast.settings.annotations.MAX_ANNOTATIONS", 3)
     road = Road(300, day_count=1, history_days=3)
     content = plan_request({"kind": "confirmed_level", "detectors": ["d0"]}, road.history)[1](b"")
     road.feed(9 * DAY_S)

@@ -13,7 +13,7 @@ from splitcast.history.baselines import (
     predict_typical,
 )
 from splitcast.history.history import History
-from splitcast.region.readings import ReadingBlock
+from splitcast.schema.readings import ReadingBlock
 from tests.history.support import DAY_S, MONDAY, NOON, add_flows, create_parameters
 
 

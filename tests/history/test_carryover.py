@@ -9,8 +9,8 @@ from numpy.testing import assert_array_equal
 from splitcast.history.annotation_request import AnnotationRequest, plan_annotation
 from splitcast.history.history import History
 from splitcast.history.screening.snapshot import decode_snapshot
-from splitcast.region.annotations import Annotation
-from splitcast.region.readings import ReadingBlock
+from splitcast.schema.readings import ReadingBlock
+from splitcast.settings.annotations import Annotation
 from tests.history.support import DAY_S, MONDAY, create_parameters
 
 INTERVAL_S, DAY_ROWS = 900, 96

@@ -11,9 +11,9 @@ from splitcast.history.annotation_request import AnnotationRequest, plan_annotat
 from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
 from splitcast.model.site_model import SiteModel
-from splitcast.region.annotations import Annotation
 from splitcast.region.manifest import Link, Manifest, SiteEntry
-from splitcast.region.readings import ReadingBlock
+from splitcast.schema.readings import ReadingBlock
+from splitcast.settings.annotations import Annotation
 from tests.history.support import DAY_S, HOUR_S, NOON, create_parameters
 
 DETECTOR_COUNT = 15

@@ -5,7 +5,7 @@ import pytest
 
 from splitcast.history.adjustments import Estimates, adjust_forecasts
 from splitcast.history.history import History
-from splitcast.region.readings import ReadingBlock
+from splitcast.schema.readings import ReadingBlock
 from tests.history.support import DAY_S, HOUR_S, NOON, Road, create_parameters
 from tests.history.test_disruptions import Region
 

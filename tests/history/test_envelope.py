@@ -8,8 +8,8 @@ import pytest
 from splitcast.history.annotation_request import AnnotationRequest, plan_annotation
 from splitcast.history.history import History
 from splitcast.history.screening.snapshot import add_envelopes
-from splitcast.region.annotations import Annotation
-from splitcast.region.readings import ReadingBlock
+from splitcast.schema.readings import ReadingBlock
+from splitcast.settings.annotations import Annotation
 from tests.history.support import (
     DAY_S,
     HOUR_S,

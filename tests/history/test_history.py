@@ -4,7 +4,7 @@ from numpy.testing import assert_allclose
 
 from splitcast.history.baselines import predict_profile
 from splitcast.history.history import History
-from splitcast.region.readings import ReadingBlock
+from splitcast.schema.readings import ReadingBlock
 from tests.history.support import get_labels
 from tests.model.support import (
     DAY_S,

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from splitcast.history.history import History
-from splitcast.region.readings import ReadingBlock
+from splitcast.schema.readings import ReadingBlock
 from tests.history.support import DAY_S, HOUR_S, MONDAY, NOON, adjust_constant, create_parameters
 from tests.history.test_disruptions import Region
 from tests.history.test_shift_evidence import compute_commuter_rates

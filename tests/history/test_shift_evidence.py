@@ -8,8 +8,8 @@ from numpy.testing import assert_allclose, assert_array_equal
 
 from splitcast.history.adjustments import Estimates, adjust_forecasts
 from splitcast.history.history import History
-from splitcast.region.annotations import Annotation
-from splitcast.region.readings import ReadingBlock
+from splitcast.schema.readings import ReadingBlock
+from splitcast.settings.annotations import Annotation
 from tests.history.support import DAY_S, HOUR_S, MONDAY, NOON, create_parameters
 
 

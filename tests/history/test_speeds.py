@@ -10,8 +10,8 @@ from splitcast.history.adjustments import Estimates, adjust_forecasts
 from splitcast.history.annotation_request import AnnotationRequest, plan_annotation
 from splitcast.history.congestion import compute_free_flow_speeds
 from splitcast.history.history import History
-from splitcast.region.annotations import decode_annotations
-from splitcast.region.readings import ReadingBlock
+from splitcast.schema.readings import ReadingBlock
+from splitcast.settings.annotations import decode_annotations
 from tests.history.support import DAY_S, HOUR_S, MONDAY, NOON, create_parameters
 from tests.history.test_disruptions import Region
 from tests.history.test_shift_evidence import Feed

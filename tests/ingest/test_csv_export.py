@@ -2,9 +2,9 @@ import io
 
 import numpy as np
 
-from splitcast.ingest.csv_export import write_csv
 from splitcast.ingest.files import read_readings_file
-from splitcast.region.readings import ReadingBlock
+from splitcast.ingest.formats.csv_export import write_csv
+from splitcast.schema.readings import ReadingBlock
 from tests.support.readings import START
 
 

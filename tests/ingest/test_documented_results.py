@@ -5,7 +5,7 @@ import json
 import pytest
 
 from splitcast.errors import InputError
-from splitcast.region.readings import sum_parts
+from splitcast.schema.readings import sum_parts
 from tests.support.readings import START, get_cells, parse_body
 
 

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from splitcast.errors import InputError
-from splitcast.ingest import csv_cells
+from splitcast.ingest.formats import csv_cells
 from tests.support.readings import (
     START,
     create_parameters,

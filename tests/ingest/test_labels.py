@@ -4,7 +4,7 @@ import re
 import pytest
 
 from splitcast.errors import InputError
-from splitcast.ingest import labels
+from splitcast.ingest.samples import labels
 from splitcast.region import table
 from tests.support.readings import START, get_cells, parse_body
 

@@ -11,9 +11,9 @@ from pathlib import Path
 import pytest
 
 from splitcast.errors import InputError
-from splitcast.ingest import csv_cells
-from splitcast.ingest.doubts import UnstatedDefaultsError
-from splitcast.ingest.samples import QUANTITIES
+from splitcast.ingest.formats import csv_cells
+from splitcast.ingest.samples.doubts import UnstatedDefaultsError
+from splitcast.ingest.samples.samples import QUANTITIES
 from tests.support.readings import START, create_parameters, get_cells, parse_paths
 from tests.support.tables import DAY, create_workbook, describe_refusal, parse_table
 

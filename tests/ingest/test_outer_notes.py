@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from splitcast.ingest.doubts import UnstatedDefaultsError
+from splitcast.ingest.samples.doubts import UnstatedDefaultsError
 from tests.support.readings import create_parameters, get_cells, parse_body, parse_paths
 from tests.support.tables import create_workbook
 

@@ -6,7 +6,7 @@ import random
 import pytest
 
 from splitcast.errors import InputError
-from splitcast.ingest import sample_set
+from splitcast.ingest.samples import sample_set
 from tests.support.readings import NOW, START, create_parameters, get_cells, parse_body, parse_paths
 
 MIXED = "more than one period.*--source-interval"

@@ -10,9 +10,9 @@ from zoneinfo import ZoneInfo
 import numpy as np
 import pytest
 
-from splitcast.ingest.csv_export import find_required_columns, write_csv
-from splitcast.ingest.samples import QUANTITIES
-from splitcast.region.readings import ReadingBlock
+from splitcast.ingest.formats.csv_export import find_required_columns, write_csv
+from splitcast.ingest.samples.samples import QUANTITIES
+from splitcast.schema.readings import ReadingBlock
 from tests.support.readings import START, create_parameters, get_cells, parse_paths
 from tests.support.tables import create_workbook
 

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from splitcast.errors import InputError
-from splitcast.ingest.timestamps import format_timestamp
+from splitcast.ingest.samples.timestamps import format_timestamp
 from splitcast.region.manifest import Link
 from splitcast.region.topology import read_topology
 from tests.support.readings import START, create_parameters, get_cells, parse_paths

@@ -8,7 +8,8 @@ from click.testing import CliRunner
 from splitcast.cli.export import export_readings
 from splitcast.cli.readings import import_readings
 from splitcast.errors import InputError
-from splitcast.ingest import files, size_limit
+from splitcast.ingest import files
+from splitcast.ingest.samples import size_limit
 from tests.support.readings import START, create_sites
 
 

@@ -8,7 +8,8 @@ from zoneinfo import ZoneInfo
 import pytest
 
 from splitcast.errors import InputError
-from splitcast.ingest import csv_cells, sample_set
+from splitcast.ingest.formats import csv_cells
+from splitcast.ingest.samples import sample_set
 from tests.support.readings import (
     START,
     create_parameters,

@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 from splitcast.errors import InputError
-from splitcast.region.manifest import RegionParameters
 from splitcast.region.manifest_file import read_manifest
+from splitcast.schema.region_parameters import RegionParameters
 from tests.support.cluster import create_region
 from tests.support.readings import START, create_parameters, get_cells, parse_body, parse_paths
 

@@ -4,7 +4,7 @@ from zipfile import ZipFile
 import pytest
 
 from splitcast.errors import InputError
-from splitcast.ingest import workbook_format
+from splitcast.ingest.formats import workbook_format
 from tests.support.readings import get_cells, parse_paths
 from tests.support.tables import DAY, QUARTER_HOURS, create_workbook
 

@@ -8,7 +8,7 @@ from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
 from splitcast.model.site_model import SiteModel
 from splitcast.region.manifest import Link, Manifest, SiteEntry
-from splitcast.region.readings import ReadingBlock
+from splitcast.schema.readings import ReadingBlock
 from tests.history.support import DAY_S, NOON, add_flows, create_parameters, get_labels
 
 

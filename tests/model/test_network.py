@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from splitcast.model import network, online_member
-from splitcast.model.autodiff import Tape, compute_gradients
+from splitcast.model.compiler.autodiff import Tape, compute_gradients
 from splitcast.model.config import ModelConfig
 from splitcast.model.network import CHANNEL_COUNT, CHANNEL_LIMIT, Slots
 from splitcast.model.optimizer import Optimizer

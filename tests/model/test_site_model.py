@@ -10,7 +10,7 @@ from splitcast.model.config import ModelConfig
 from splitcast.model.parameters import ParameterLayout, load_pretrained_weights
 from splitcast.model.trainable import Description
 from splitcast.protocol.batch_schedule import LIVE_CYCLE_COUNT
-from splitcast.region.readings import ReadingBlock
+from splitcast.schema.readings import ReadingBlock
 from splitcast.simulation.traffic import generate_site_readings
 from tests.history.support import MONDAY
 from tests.model.support import DAY_S, NOON, LockstepRegion, add_flows, generate_flows

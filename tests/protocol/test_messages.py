@@ -16,7 +16,7 @@ from splitcast.protocol.messages import (
     encode_frame,
     encode_hello,
 )
-from splitcast.region.manifest import RegionParameters
+from splitcast.schema.region_parameters import RegionParameters
 from tests.support.frames import GRADIENT, LIVE, TRAINING, create_frame, create_message
 
 UINT64 = strategies.integers(0, 2**64 - 1)

@@ -4,7 +4,7 @@ import os
 import pytest
 
 from splitcast.errors import InputError
-from splitcast.region.files import read_toml, replace_file
+from splitcast.system.files import read_toml, replace_file
 
 
 def test_failed_write_keeps_the_old_content(tmp_path, monkeypatch):

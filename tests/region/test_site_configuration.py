@@ -3,9 +3,9 @@ import shutil
 
 from msgspec.structs import replace
 
-from splitcast.cluster.site_directory import create_settings
+from splitcast.admin.site_directory import create_settings
 from splitcast.region.certificates import generate_peer_identity
-from splitcast.region.site_configuration import read_settings, write_settings
+from splitcast.settings.site_configuration import read_settings, write_settings
 
 
 def create_site_without_operator_tokens(directory):

@@ -1,13 +1,8 @@
 import pytest
 
 from splitcast.errors import InputError
-from splitcast.region.table import (
-    decode_text,
-    escape_formula,
-    parse_number,
-    parse_table,
-    unescape_formula,
-)
+from splitcast.region.table import escape_formula, parse_number, parse_table, unescape_formula
+from splitcast.system.files import decode_text
 
 
 def read_rows(text):

@@ -1,7 +1,7 @@
 import pytest
 
 from splitcast.replication.follower import Follower
-from splitcast.replication.leases import Publication, ReadLease
+from splitcast.replication.leases import LeasedForecast, ReadLease
 from splitcast.replication.log import Log, StoreMark, VoteRecord, build_first_base
 from splitcast.replication.messages import Entry, Group, Member, Removal, Standing, VoteRequest
 from splitcast.replication.node import Node
@@ -47,7 +47,7 @@ def test_removed_replica_keeps_no_lease_that_it_could_not_return():
     log = Log(VoteRecord(1), build_first_base(Group(members)), [], 1, StoreMark(1))
     node = Node("r1", log, Timing(), 1, 0.0, {})
     node.follower = Follower("r2", log, 1)
-    node.follower.leases.lease = ReadLease(Publication(7, b"", 6), 6)
+    node.follower.leases.lease = ReadLease(LeasedForecast(7, b"", 6), 6)
     node.receive_message("r2", Removal(1), 5)
     assert node.get_read_lease() is None
 

@@ -16,7 +16,7 @@ from splitcast.replication.follower import Follower
 from splitcast.replication.handover import Succession
 from splitcast.replication.health import CommitDelays
 from splitcast.replication.leader import Leader
-from splitcast.replication.leases import LeaseGrantor, LeaseHolder, Publication
+from splitcast.replication.leases import LeasedForecast, LeaseGrantor, LeaseHolder
 from splitcast.replication.log import Log
 from splitcast.replication.messages import Handover, Proposal, Standing
 from splitcast.replication.node import Node
@@ -184,7 +184,7 @@ def test_successor_serves_the_newest_forecast_of_the_last_step(cut_delay_s):
     node, cuts = trainer.core.node, {(trainer.name, name): 9 for name in site.replicas}
 
     def renew_forecast(core, now):
-        node.publish_forecast(node.leader.epoch, Publication(5, renewed, now), now)
+        node.publish_forecast(node.leader.epoch, LeasedForecast(5, renewed, now), now)
 
     site.call_at(site.time + 0.05 + cut_delay_s, partial(site.cut_ends.update, cuts))
     site.call_at(site.time + 0.05, partial(site.run_core, trainer, trainer.core, renew_forecast))
@@ -201,7 +201,7 @@ def test_successor_serves_a_renewal_whose_grants_were_lost():
     trainer.worker_stall_end, renewed = 60, b"99 0"
     run_until(4.2)
     node, now = trainer.core.node, trainer.read_clock(site.time)
-    publication = Publication(site.checker.highest_step, renewed, now)
+    publication = LeasedForecast(site.checker.highest_step, renewed, now)
     node.publish_forecast(node.leader.epoch, publication, now)
     while trainer.ready.read_lease.publication != publication:
         site.run_next_event()
@@ -567,7 +567,7 @@ def test_successor_serves_no_step_that_is_older_than_a_renewal():
         each.full_end, each.worker_stall_end = 7, 60
     run_until(6)
     node, now = trainer.core.node, trainer.read_clock(site.time)
-    publication = Publication(site.checker.highest_step, b"99 0", now)
+    publication = LeasedForecast(site.checker.highest_step, b"99 0", now)
     node.publish_forecast(node.leader.epoch, publication, now)
     run_until(6.5)
     trainer.stop_server()

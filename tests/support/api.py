@@ -15,17 +15,18 @@ import msgspec
 import numpy as np
 import uvloop
 
-from splitcast.api.backend import Tags
-from splitcast.api.server import ApiServer
-from splitcast.api.worker_endpoints import answer_worker_request
-from splitcast.engine.forecast import Forecast
-from splitcast.engine.status import NeighborStatus, SiteStatus
 from splitcast.history.history import History
+from splitcast.ipc.tags import Tags
 from splitcast.region.certificates import generate_api_identity
-from splitcast.region.manifest import Manifest, RegionParameters, SiteEntry
-from splitcast.region.site_configuration import SiteConfiguration, SiteSettings
-from splitcast.storage.operations import OperationResult
-from splitcast.storage.posts import plan_request
+from splitcast.region.manifest import Manifest, SiteEntry
+from splitcast.schema.forecast import Forecast
+from splitcast.schema.region_parameters import RegionParameters
+from splitcast.schema.status import NeighborStatus, SiteStatus
+from splitcast.server.api_server import ApiServer
+from splitcast.settings.site_configuration import SiteConfiguration, SiteSettings
+from splitcast.storage.readings.operations import OperationResult
+from splitcast.storage.readings.posts import plan_request
+from splitcast.worker.endpoints.routes import WORKER_ENDPOINTS, answer_worker_request
 
 READ_TOKEN = "read-token-0123456789"
 WRITE_TOKEN = "write-token-0123456789"
@@ -283,7 +284,7 @@ class RunningApi:
 
     def __init__(self, directory, https, limits):
         self.backend = FakeBackend(directory, https)
-        self.server = ApiServer(self.backend, limits)
+        self.server = ApiServer(self.backend, WORKER_ENDPOINTS, limits)
         self.certificate_path = self.backend.configuration.api_tls_files[0] if https else None
         self.clients = []
         self.loop_errors = []

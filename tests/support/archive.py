@@ -11,9 +11,10 @@ from splitcast.archive.queries import read_forecasts
 from splitcast.archive.recorder import ForecastRecorder
 from splitcast.archive.store import MAX_TIME, ArchiveStore
 from splitcast.history.history import History
-from splitcast.region.manifest import Manifest, RegionParameters, SiteEntry
-from splitcast.region.readings import ReadingBlock
-from splitcast.region.site_configuration import SiteConfiguration, SiteSettings
+from splitcast.region.manifest import Manifest, SiteEntry
+from splitcast.schema.readings import ReadingBlock
+from splitcast.schema.region_parameters import RegionParameters
+from splitcast.settings.site_configuration import SiteConfiguration, SiteSettings
 from tests.support.api import build_forecast
 
 START = 1_704_067_200  # 2024-01-01T00:00:00Z

@@ -9,8 +9,8 @@ import numpy as np
 from splitcast.engine.checkpoint import AuditRecord, Checkpoint, PendingStep, pack_arrays
 from splitcast.errors import CorruptStoreError
 from splitcast.protocol.messages import MessageKind
-from splitcast.storage.checkpoints import CheckpointStore
-from splitcast.storage.readings import ReadingStore
+from splitcast.storage.readings.store import ReadingStore
+from splitcast.storage.steps.checkpoints import CheckpointStore
 from tests.support.readings import create_block
 
 PAGE_SIZE = 4096

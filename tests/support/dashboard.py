@@ -7,9 +7,9 @@ import numpy as np
 
 from splitcast.history.adjustments import Estimates, adjust_forecasts
 from splitcast.history.history import History
-from splitcast.region.annotations import read_annotations
 from splitcast.region.detector_details import DetectorDetails, write_detector_details
 from splitcast.region.manifest import Link
+from splitcast.settings.annotations import read_annotations
 from tests.support.api import DETECTOR_IDS, build_forecast
 from tests.support.archive import ArchivingSite
 

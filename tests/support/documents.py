@@ -2,12 +2,12 @@
 
 from pathlib import Path
 
+from splitcast.admin import document_editing
 from splitcast.cluster.inventory import build_inventory
-from splitcast.region.replica_settings import read_replica_settings
+from splitcast.replica.control import Reply
+from splitcast.replica.document_cache import DocumentCache, read_cached_values
 from splitcast.replication.configuration import Change, Configuration, apply_change
-from splitcast.site.replica import editing
-from splitcast.site.replica.control import Reply
-from splitcast.site.replica.document_cache import DocumentCache, read_cached_values
+from splitcast.settings.replica_settings import read_replica_settings
 from tests.support.cluster import create_two_site_region
 
 ANNOTATION = """[[annotations]]
@@ -32,8 +32,8 @@ class LoggedSite:
         self.configuration = Configuration()
         self._caches = list(map(DocumentCache, self.directories))
         self._commit_change(Change("", (0, 0), read_cached_values(self.directories[0])))
-        monkeypatch.setattr(editing, "_find_replica", read_replica_settings)
-        monkeypatch.setattr(editing, "send_when_started", self._answer_request)
+        monkeypatch.setattr(document_editing, "_find_replica", read_replica_settings)
+        monkeypatch.setattr(document_editing, "send_when_started", self._answer_request)
 
     def update_caches(self):
         for cache in self._caches:

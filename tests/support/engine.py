@@ -3,10 +3,10 @@
 from splitcast.engine.checkpoint import SavedState
 from splitcast.engine.engine import Engine, EngineOptions
 from splitcast.history.history import History
-from splitcast.protocol.clock import Instant
 from splitcast.protocol.messages import decode_frames
-from splitcast.region.manifest import RegionParameters
 from splitcast.region.topology import build_manifest
+from splitcast.schema.instant import Instant
+from splitcast.schema.region_parameters import RegionParameters
 from splitcast.simulation.topology import generate_topology
 from splitcast.simulation.traffic import generate_site_readings
 from tests.support.frames import LIVE, create_frame, create_message

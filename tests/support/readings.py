@@ -10,10 +10,11 @@ import numpy as np
 from splitcast.ingest.files import parse_files
 from splitcast.ingest.parser import create_site_parser
 from splitcast.ingest.request import parse_readings_request
-from splitcast.ingest.source import SourceDescription
-from splitcast.region.manifest import Manifest, RegionParameters, SiteEntry
-from splitcast.region.readings import ReadingBlock
-from splitcast.region.site_configuration import SiteConfiguration
+from splitcast.ingest.samples.source import SourceDescription
+from splitcast.region.manifest import Manifest, SiteEntry
+from splitcast.schema.readings import ReadingBlock
+from splitcast.schema.region_parameters import RegionParameters
+from splitcast.settings.site_configuration import SiteConfiguration
 from tests.support.cluster import create_region
 
 START = int(datetime.fromisoformat("2024-03-14T08:00:00Z").timestamp())

@@ -12,8 +12,8 @@ from msgspec import json, msgpack
 
 from splitcast.cluster.inventory import build_inventory
 from splitcast.errors import StorageError
-from splitcast.region.replica_settings import read_replica_settings
-from splitcast.site.replica import control
+from splitcast.replica import control
+from splitcast.settings.replica_settings import read_replica_settings
 from tests.support.cluster import (
     create_two_site_region,
     get_json,

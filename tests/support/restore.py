@@ -6,8 +6,8 @@ import shlex
 from click.testing import CliRunner
 
 from splitcast.cli.main import SITE_COMMANDS
-from splitcast.storage.backup import restore_backup
-from splitcast.storage.restoration import select_cells
+from splitcast.storage.backup.backup_file import restore_backup
+from splitcast.storage.backup.restoration import select_cells
 from tests.support.readings import get_cells
 
 

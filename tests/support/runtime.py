@@ -2,11 +2,11 @@
 
 from contextlib import closing
 
-from splitcast.region.site_configuration import load_site_configuration
-from splitcast.site.runtime import SiteRuntime
-from splitcast.storage.checkpoints import CheckpointStore
-from splitcast.storage.readings import ReadingStore
+from splitcast.settings.site_configuration import load_site_configuration
+from splitcast.storage.readings.store import ReadingStore
+from splitcast.storage.steps.checkpoints import CheckpointStore
 from splitcast.transport.network import open_listener
+from splitcast.worker.runtime import SiteRuntime
 from tests.support.readings import create_sites
 
 

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from splitcast.engine.hello import create_hello
 from splitcast.protocol.budget import TokenBucket
-from splitcast.protocol.clock import Instant
 from splitcast.protocol.messages import encode_hello
+from splitcast.schema.instant import Instant
 from splitcast.simulation.schedule import Fault, FaultKind, Schedule
 from splitcast.simulation.simulator import Simulator
 from splitcast.transport.edge import Connection

@@ -11,8 +11,8 @@ import pytest
 
 from splitcast.errors import InputError
 from splitcast.region.certificates import generate_peer_identity
+from splitcast.system.clocks import read_instant, read_monotonic
 from splitcast.transport.identity import PREFERS_X25519, can_select_group
-from splitcast.transport.system_clock import read_instant, read_monotonic
 from tests.support.cluster import wait_until
 from tests.support.runtime import create_configurations, open_runtime
 

@@ -12,9 +12,9 @@ import msgspec
 
 from splitcast.engine.checkpoint import PackedArray, pack_arrays
 from splitcast.errors import SplitcastError
-from splitcast.region.site_configuration import load_site_configuration
-from splitcast.storage.checkpoints import CheckpointStore
-from splitcast.storage.readings import ReadingStore
+from splitcast.settings.site_configuration import load_site_configuration
+from splitcast.storage.readings.store import ReadingStore
+from splitcast.storage.steps.checkpoints import CheckpointStore
 from verification.client import SiteClient
 from verification.clock import get_time
 from verification.record import append_events

@@ -14,7 +14,7 @@ from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import Forecaster, LiveEncoding
 from splitcast.model.site_model import SiteModel
 from splitcast.region.manifest import Manifest
-from splitcast.region.readings import ReadingBlock
+from splitcast.schema.readings import ReadingBlock
 from verification.values.samples import DiskSample
 
 MAX_SAMPLE_GAP_S = 2.0

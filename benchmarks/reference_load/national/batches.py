@@ -11,7 +11,7 @@ from itertools import pairwise
 import numpy as np
 
 from splitcast.protocol.batch_schedule import get_batch_number
-from splitcast.region.manifest import RegionParameters
+from splitcast.schema.region_parameters import RegionParameters
 from verification.record import SavedStep
 
 MAX_BATCH_SPAN_STEPS = 1024  # from a batch's first use to its last

@@ -20,9 +20,9 @@ import numpy as np
 
 from benchmarks.reference_load.national.layout import INTERVAL_S, Layout
 from benchmarks.reference_load.national.traffic import NationalTraffic
-from splitcast.history.time_grid import HOUR_S
 from splitcast.region.manifest import Manifest
-from splitcast.region.readings import ReadingBlock
+from splitcast.schema.readings import ReadingBlock
+from splitcast.schema.time_grid import HOUR_S
 from verification.client import SiteClient
 from verification.region import Region, Site
 

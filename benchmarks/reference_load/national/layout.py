@@ -5,8 +5,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from splitcast.history.time_grid import DAY_S
 from splitcast.region.topology import Topology
+from splitcast.schema.time_grid import DAY_S
 from splitcast.simulation.topology import build_roads, generate_lattice
 from verification.load_generator.runner import SiteLoad, Workload, get_site_weights
 

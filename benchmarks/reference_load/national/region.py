@@ -22,11 +22,11 @@ import click
 from benchmarks.reference_load.deployment import create_region
 from benchmarks.reference_load.national.layout import HISTORY_S, INTERVAL_S, OUTAGE_S, Layout
 from benchmarks.reference_load.national.traffic import NationalTraffic
-from splitcast.history.time_grid import HOUR_S
 from splitcast.region.manifest import Manifest
 from splitcast.region.manifest_file import read_manifest
 from splitcast.region.topology import Topology
-from splitcast.storage.readings import ReadingStore
+from splitcast.schema.time_grid import HOUR_S
+from splitcast.storage.readings.store import ReadingStore
 
 INITIAL_DIRECTORY = "initial"
 STATE_FILE = "national.json"

@@ -33,8 +33,8 @@ from benchmarks.reference_load.national.layout import (
     plan_requests,
 )
 from benchmarks.reference_load.sampling import SiteSample
-from splitcast.history.time_grid import DAY_S
 from splitcast.region.manifest import Manifest
+from splitcast.schema.time_grid import DAY_S
 from verification.checks.findings import Finding
 from verification.checks.responses import check_responses
 from verification.checks.storage import check_storage

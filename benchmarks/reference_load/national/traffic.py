@@ -6,7 +6,7 @@ import numpy as np
 
 from benchmarks.reference_load.national.layout import Layout
 from splitcast.region.manifest import Manifest
-from splitcast.region.readings import ReadingBlock
+from splitcast.schema.readings import ReadingBlock
 from splitcast.simulation.traffic import SiteTraffic
 
 CAPACITY = 70.0  # vehicles per minute, at which the speed has halved

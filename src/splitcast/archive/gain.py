@@ -11,10 +11,11 @@ from numpy.typing import NDArray
 
 from splitcast.archive import scoring
 from splitcast.archive.store import HOURLY_TOTALS, ArchiveStore
-from splitcast.history.time_grid import DAY_S, HOUR_S
 from splitcast.region.display_unit import get_display_unit
-from splitcast.region.manifest import HORIZONS_MIN, RegionParameters
-from splitcast.region.site_configuration import SiteConfiguration
+from splitcast.schema.quantities import HORIZONS_MIN
+from splitcast.schema.region_parameters import RegionParameters
+from splitcast.schema.time_grid import DAY_S, HOUR_S
+from splitcast.settings.site_configuration import SiteConfiguration
 
 BLOCK_COUNT = 6
 MIN_HOUR_COUNT = 12  # shorter blocks are correlated, which makes the interval too narrow

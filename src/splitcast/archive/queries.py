@@ -10,8 +10,8 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 
 from splitcast.archive.records import Layout, unpack_codes
 from splitcast.archive.store import FORECASTS, ArchiveStore
-from splitcast.engine.forecast import Mode
-from splitcast.region.manifest import HORIZONS_MIN
+from splitcast.schema.forecast_schema import Mode
+from splitcast.schema.quantities import HORIZONS_MIN
 
 Values = dict[str, list[float | None]]
 OptionalValues = Annotated[

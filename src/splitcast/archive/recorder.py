@@ -21,14 +21,14 @@ from splitcast.archive.store import (
     ArchiveStore,
     Table,
 )
-from splitcast.engine.forecast import Forecast
 from splitcast.errors import CorruptStoreError
 from splitcast.history.baselines import predict_persistence, predict_profile
 from splitcast.history.history import History
-from splitcast.history.time_grid import DAY_S, HOUR_S
-from splitcast.problems import Problem
-from splitcast.region.manifest import HORIZONS_MIN
-from splitcast.region.site_configuration import SiteConfiguration
+from splitcast.schema.forecast import Forecast
+from splitcast.schema.problems import Problem
+from splitcast.schema.quantities import HORIZONS_MIN
+from splitcast.schema.time_grid import DAY_S, HOUR_S
+from splitcast.settings.site_configuration import SiteConfiguration
 
 # The running errors cover both. A 60-minute forecast is still scored if its label is 2 hours late.
 RECENT_ORIGIN_COUNT, RECENT_S = 180, 3 * HOUR_S

@@ -6,7 +6,8 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from splitcast.engine.forecast import Forecast, Mode
+from splitcast.schema.forecast import Forecast
+from splitcast.schema.forecast_schema import Mode
 
 PREDICTORS = ("served", "fallback", "profile", "persistence")
 OPTIONAL_FIELDS = ("typical", "lower", "upper", "speed", "congestion")

@@ -13,12 +13,12 @@ from numpy.typing import NDArray
 
 from splitcast.archive.records import PREDICTORS, ComparisonRecord, unpack_codes
 from splitcast.archive.store import RECENT_COMPARISONS, SAMPLED_COMPARISONS, ArchiveStore, Table
-from splitcast.engine.forecast import PROBABILITY_DECIMAL_COUNT
-from splitcast.history.arrays import Floats
 from splitcast.history.congestion import CONGESTED_RATIO, compute_free_flow_speeds
 from splitcast.history.history import History
-from splitcast.history.time_grid import HOUR_S
-from splitcast.region.manifest import DECIMAL_COUNTS, HORIZONS_MIN
+from splitcast.schema.arrays import Floats
+from splitcast.schema.forecast import PROBABILITY_DECIMAL_COUNT
+from splitcast.schema.quantities import DECIMAL_COUNTS, HORIZONS_MIN
+from splitcast.schema.time_grid import HOUR_S
 
 MIN_LABEL_COUNT = 100  # the mean error of fewer labels would disclose too much about a reading
 RUNNING_WINDOW_S = (

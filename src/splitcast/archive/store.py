@@ -21,9 +21,9 @@ from msgspec import msgpack
 
 from splitcast.archive.records import ComparisonRecord, ForecastRecord, Layout
 from splitcast.errors import CorruptStoreError, StorageError
-from splitcast.region.manifest import UNITS, UNSPECIFIED_UNIT
-from splitcast.storage.checksums import CHECKSUM_SIZE, add_checksum, verify_checksum
-from splitcast.storage.lock_file import create_mapped_file
+from splitcast.schema.quantities import UNITS, UNSPECIFIED_UNIT
+from splitcast.storage.common.checksums import CHECKSUM_SIZE, add_checksum, verify_checksum
+from splitcast.storage.common.lock_file import create_mapped_file
 
 FORMAT_VERSION = 1  # it has no checksum, so any two versions must differ in 3 bits: the next is 6
 ARCHIVE_DIRECTORY = "archive"

@@ -9,10 +9,12 @@ from typing import Any
 import click
 import msgspec
 
+from splitcast.admin.document_editing import edit_site, read_site, update_replica_stores
 from splitcast.cli.options import directory_argument
 from splitcast.errors import InputError
 from splitcast.history.annotation_request import AnnotationRequest, plan_annotation
-from splitcast.region.annotations import (
+from splitcast.region.detector_ids import split_detector_ids
+from splitcast.settings.annotations import (
     ANNOTATIONS_FILE,
     Annotation,
     decode_annotations,
@@ -20,13 +22,11 @@ from splitcast.region.annotations import (
     read_annotations,
     remove_annotation,
 )
-from splitcast.region.detector_ids import split_detector_ids
-from splitcast.region.site_configuration import load_site_configuration
-from splitcast.region.site_files import transform_file
-from splitcast.site.history_loader import create_history_loader
-from splitcast.site.replica.editing import edit_site, read_site, update_replica_stores
-from splitcast.storage.mounts import require_mounted_state
-from splitcast.storage.readings import ReadingStore
+from splitcast.settings.site_configuration import load_site_configuration
+from splitcast.settings.site_files import transform_file
+from splitcast.storage.common.mounts import require_mounted_state
+from splitcast.storage.readings.store import ReadingStore
+from splitcast.worker.history_loader import create_history_loader
 
 note_option = click.option("--note", default="", help="Free text to keep with it.")
 time_option = partial(click.option, metavar="TIME")

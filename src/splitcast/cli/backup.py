@@ -8,6 +8,8 @@ from pathlib import Path
 
 import click
 
+from splitcast.admin.document_editing import update_replica_stores
+from splitcast.admin.site_directory import yield_to_site
 from splitcast.cli.changes import (
     describe_counts,
     load_current_configuration,
@@ -22,19 +24,17 @@ from splitcast.cli.options import (
 )
 from splitcast.cli.restore_report import DifferenceReport
 from splitcast.cli.signals import interrupt_on_termination
-from splitcast.ingest.timestamps import format_timestamp
-from splitcast.region.site_configuration import SETTINGS_FILE
-from splitcast.site.priority import yield_to_site
-from splitcast.site.replica.editing import update_replica_stores
-from splitcast.storage.backup import (
+from splitcast.ingest.samples.timestamps import format_timestamp
+from splitcast.settings.site_configuration import SETTINGS_FILE
+from splitcast.storage.backup.backup_file import (
     BackupIndex,
     create_backup,
     open_backup,
     preview_restore,
     restore_backup,
 )
-from splitcast.storage.salvage import LossError, Losses
-from splitcast.storage.store_restore import ReadingsResult, StoreRestore
+from splitcast.storage.backup.salvage import LossError, Losses
+from splitcast.storage.backup.store_restore import ReadingsResult, StoreRestore
 
 
 @click.command()

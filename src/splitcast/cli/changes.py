@@ -9,23 +9,28 @@ from pathlib import Path
 import click
 import msgspec
 
+from splitcast.admin.document_editing import ReadingWriter, update_replica_stores
 from splitcast.cli.options import allow_outdated_option, directory_argument
 from splitcast.cli.progress import create_progress
 from splitcast.errors import InputError
-from splitcast.ingest.timestamps import format_timestamp
+from splitcast.ingest.samples.timestamps import format_timestamp
 from splitcast.region.detector_ids import split_detector_ids
 from splitcast.region.documents import get_document_directory
 from splitcast.region.local_time import parse_local_time
 from splitcast.region.manifest_file import MANIFEST_FILE
-from splitcast.region.readings import ReadingBlock, ReadingParts
-from splitcast.region.site_configuration import SiteConfiguration, load_site_configuration
-from splitcast.site.replica.editing import ReadingWriter, update_replica_stores
-from splitcast.storage.changes import ChangePlanner, OperationWriter, add_aliases, run_operations
-from splitcast.storage.environment import require_stores
-from splitcast.storage.mounts import require_mounted_state
-from splitcast.storage.operations import Change, Operation, OperationResult
-from splitcast.storage.readings import ReadingStore
-from splitcast.storage.writer_process import WriterProcess
+from splitcast.schema.readings import ReadingBlock, ReadingParts
+from splitcast.settings.site_configuration import SiteConfiguration, load_site_configuration
+from splitcast.storage.common.environment import require_stores
+from splitcast.storage.common.mounts import require_mounted_state
+from splitcast.storage.readings.changes import (
+    ChangePlanner,
+    OperationWriter,
+    add_aliases,
+    run_operations,
+)
+from splitcast.storage.readings.operations import Change, Operation, OperationResult
+from splitcast.storage.readings.store import ReadingStore
+from splitcast.storage.readings.writer_process import WriterProcess
 
 dry_run_option = click.option("--dry-run", is_flag=True, help="Print the counts; change nothing.")
 since_option = click.option("--since", metavar="TIME", help="Select changes made from this time.")

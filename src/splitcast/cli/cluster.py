@@ -11,7 +11,7 @@ import click
 from splitcast.cli.options import directory_argument
 from splitcast.cluster.inventory import build_inventory, encode_inventory
 from splitcast.cluster.supervisor import Supervisor
-from splitcast.site.logs import BackgroundHandler
+from splitcast.system.logs import BackgroundHandler
 
 
 def parse_cpu_list(text: str) -> list[int]:

@@ -5,22 +5,22 @@ from pathlib import Path
 import click
 from msgspec.structs import replace
 
+from splitcast.admin import site_directory
+from splitcast.admin.document_editing import edit_settings, edit_site, read_site, wait_for_card
 from splitcast.cli.options import directory_argument
-from splitcast.cluster import site_directory
 from splitcast.errors import InputError
 from splitcast.region.documents import get_document_directory
+from splitcast.region.fingerprints import compute_fingerprint
 from splitcast.region.manifest_file import validate_host
 from splitcast.region.membership import CARD_FILE, read_card
-from splitcast.region.replica_settings import read_replica_settings
-from splitcast.region.site_configuration import (
+from splitcast.settings.replica_settings import read_replica_settings
+from splitcast.settings.site_configuration import (
     API_CERTIFICATE_FILE,
     SiteSettings,
-    compute_fingerprint,
     generate_token,
     read_settings,
     replace_derived_token,
 )
-from splitcast.site.replica.editing import edit_settings, edit_site, read_site, wait_for_card
 
 scope_argument = click.argument("scope", type=click.Choice(["read", "write", "operator"]))
 

@@ -15,9 +15,9 @@ from rich.text import Text
 
 from splitcast.cli.options import PORT
 from splitcast.cluster import feeder
-from splitcast.cluster.demo_map import MapServer
-from splitcast.cluster.demo_region import FEED_SPEED, DemoRegion, run_demo_region
-from splitcast.cluster.demo_site import POLL_PERIOD_S
+from splitcast.demo.map import MapServer
+from splitcast.demo.region import FEED_SPEED, DemoRegion, run_demo_region
+from splitcast.demo.site import POLL_PERIOD_S
 
 PRINT_PERIOD_S = 5.0  # between tables when the output is not a terminal
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)

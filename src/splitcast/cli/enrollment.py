@@ -8,6 +8,8 @@ from typing import Any
 import click
 from msgspec.structs import replace
 
+from splitcast.admin.document_editing import edit_site, read_site, wait_for_card
+from splitcast.admin.site_directory import create_settings, initialize_site_directory, update_card
 from splitcast.cli.options import (
     EXISTING_FILE,
     NEW_DIRECTORY,
@@ -17,32 +19,30 @@ from splitcast.cli.options import (
     select_https_mode,
 )
 from splitcast.cluster.provisioning import DEFAULT_BASE_PORT
-from splitcast.cluster.site_directory import create_settings, initialize_site_directory, update_card
 from splitcast.errors import InputError
-from splitcast.region.approval import (
+from splitcast.region.certificates import is_missing_api_host
+from splitcast.region.detector_details import DetectorDetails, write_detector_details
+from splitcast.region.fingerprints import compute_fingerprint
+from splitcast.region.manifest import Manifest
+from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
+from splitcast.region.membership import CARD_FILE, SiteCard, read_card
+from splitcast.region.topology_files import read_detectors
+from splitcast.settings.approval import (
     Recipient,
     install_manifest,
     list_recipients,
     read_joined_parameters,
     review_manifest,
 )
-from splitcast.region.certificates import is_missing_api_host
-from splitcast.region.detector_details import DetectorDetails, write_detector_details
-from splitcast.region.manifest import Manifest
-from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
-from splitcast.region.membership import CARD_FILE, SiteCard, read_card
-from splitcast.region.replica_settings import read_replica_settings
-from splitcast.region.site_configuration import (
+from splitcast.settings.replica_settings import read_replica_settings
+from splitcast.settings.site_configuration import (
     API_CERTIFICATE_FILE,
-    compute_fingerprint,
     get_api_url,
     is_loopback,
     load_site_configuration,
     read_settings,
     write_settings,
 )
-from splitcast.region.topology_files import read_detectors
-from splitcast.site.replica.editing import edit_site, read_site, wait_for_card
 
 DETECTORS_HELP = (
     "CSV of all the site's detectors: detector_id, optional latitude and longitude, and name, "

@@ -33,7 +33,7 @@ from splitcast.evaluation.schedule import (
 )
 from splitcast.evaluation.tables import build_tables
 from splitcast.model.config import ModelConfig
-from splitcast.region.manifest import Quantity
+from splitcast.schema.quantities import Quantity
 
 PLOT_SUFFIXES = (".png", ".svg", ".pdf")
 

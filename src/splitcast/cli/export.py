@@ -7,19 +7,19 @@ from pathlib import Path
 
 import click
 
+from splitcast.admin.document_editing import update_replica_stores
+from splitcast.admin.site_directory import yield_to_site
 from splitcast.cli.changes import parse_detectors, parse_time_range
 from splitcast.cli.options import allow_outdated_option, directory_argument
 from splitcast.errors import InputError
-from splitcast.ingest.csv_export import find_required_columns, write_csv
-from splitcast.ingest.samples import QUANTITIES
-from splitcast.ingest.source import split_list
-from splitcast.region.readings import ReadingBlock, resolve_aliases, select_detectors
-from splitcast.region.site_configuration import load_site_configuration
-from splitcast.site.priority import yield_to_site
-from splitcast.site.replica.editing import update_replica_stores
-from splitcast.storage.aliases import find_stored_aliases
-from splitcast.storage.environment import require_stores
-from splitcast.storage.readings import ReadingStore
+from splitcast.ingest.formats.csv_export import find_required_columns, write_csv
+from splitcast.ingest.samples.samples import QUANTITIES
+from splitcast.ingest.samples.source import split_list
+from splitcast.schema.readings import ReadingBlock, resolve_aliases, select_detectors
+from splitcast.settings.site_configuration import load_site_configuration
+from splitcast.storage.common.environment import require_stores
+from splitcast.storage.readings.aliases import find_stored_aliases
+from splitcast.storage.readings.store import ReadingStore
 
 
 @click.command()

@@ -16,7 +16,7 @@ from splitcast.cluster.history import find_unknown_detectors
 from splitcast.cluster.inventory import InventoryCache, read_inventory
 from splitcast.errors import InputError
 from splitcast.ingest.files import read_readings_file
-from splitcast.ingest.timestamps import format_timestamp
+from splitcast.ingest.samples.timestamps import format_timestamp
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
 from splitcast.region.membership import get_detector_owners
 from splitcast.region.topology import extract_site_manifests

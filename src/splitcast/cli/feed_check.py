@@ -17,19 +17,19 @@ from msgspec import structs
 from splitcast.cli.options import EXISTING_FILE, directory_argument
 from splitcast.cli.source import add_source_options, pop_description
 from splitcast.errors import InputError
-from splitcast.history.time_grid import DAY_S
 from splitcast.ingest.files import parse_files
-from splitcast.ingest.gaps import MAX_FEED_CHANCE, Spacing
 from splitcast.ingest.parser import create_site_parser
-from splitcast.ingest.report import ParsedReadings
 from splitcast.ingest.request import MAX_CELL_COUNT
-from splitcast.ingest.samples import create_samples
-from splitcast.ingest.source import SourceDescription, find_options, read_saved_descriptions
-from splitcast.region.manifest import UNSPECIFIED_UNIT
-from splitcast.region.readings import ReadingParts
-from splitcast.region.site_configuration import SiteConfiguration, load_site_configuration
-from splitcast.storage.environment import has_store
-from splitcast.storage.readings import ReadingStore
+from splitcast.ingest.samples.gaps import MAX_FEED_CHANCE, Spacing
+from splitcast.ingest.samples.report import ParsedReadings
+from splitcast.ingest.samples.samples import create_samples
+from splitcast.ingest.samples.source import SourceDescription, find_options, read_saved_descriptions
+from splitcast.schema.quantities import UNSPECIFIED_UNIT
+from splitcast.schema.readings import ReadingParts
+from splitcast.schema.time_grid import DAY_S
+from splitcast.settings.site_configuration import SiteConfiguration, load_site_configuration
+from splitcast.storage.common.environment import has_store
+from splitcast.storage.readings.store import ReadingStore
 
 STORED_SPAN_S = 7 * DAY_S  # before the newest reading
 PROBE_ZONE = "Etc/GMT-14"  # moves local times into the past, so that none is rejected as future

@@ -13,7 +13,7 @@ import msgspec
 from splitcast.archive.gain import build_gain_report, format_gain_report
 from splitcast.archive.store import ArchiveStore
 from splitcast.cli.options import directory_argument
-from splitcast.region.site_configuration import load_site_configuration
+from splitcast.settings.site_configuration import load_site_configuration
 
 
 @click.command()

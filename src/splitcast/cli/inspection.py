@@ -10,14 +10,14 @@ import msgspec
 from rich.console import Console
 from rich.table import Column, Table
 
+from splitcast.admin.diagnosis import diagnose_site
 from splitcast.cli.options import directory_argument
-from splitcast.cluster.diagnosis import diagnose_site
 from splitcast.engine.checkpoint import AuditRecord, Checkpoint
-from splitcast.ingest.timestamps import format_timestamp
+from splitcast.ingest.samples.timestamps import format_timestamp
 from splitcast.protocol.messages import MESSAGE_SIZES, MessageKind
-from splitcast.region.site_configuration import load_site_configuration
-from splitcast.storage.checkpoints import CheckpointStore
-from splitcast.storage.mounts import require_mounted_state
+from splitcast.settings.site_configuration import load_site_configuration
+from splitcast.storage.common.mounts import require_mounted_state
+from splitcast.storage.steps.checkpoints import CheckpointStore
 
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 

@@ -18,7 +18,7 @@ from setproctitle import setproctitle
 
 from splitcast.cli.main import SITE_COMMANDS, import_command, main
 from splitcast.cluster.process_title import SITE_ARGUMENTS, format_process_title
-from splitcast.site.process import preload_release
+from splitcast.site.server_main import preload_release
 
 SITES_PER_WORKER = 16  # a fork takes about 5 ms
 LOG_OPEN_TIMEOUT_S = 5.0

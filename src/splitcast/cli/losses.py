@@ -4,15 +4,15 @@ from pathlib import Path
 
 import click
 
+from splitcast.admin.document_editing import update_replica_stores
 from splitcast.cli.options import EXISTING_DIRECTORY
-from splitcast.region.files import sync_directory
-from splitcast.region.replica_settings import read_replica_settings
-from splitcast.region.site_configuration import load_site_configuration
-from splitcast.site.loss_monitor import read_loss_problems
-from splitcast.site.replica.commands import RecordLoss, create_command_id
-from splitcast.site.replica.control import send_when_started
-from splitcast.site.replica.editing import update_replica_stores
-from splitcast.storage.loss_report import GAP_FILE, LOSS_FILE
+from splitcast.replica.commands import RecordLoss, create_command_id
+from splitcast.replica.control import send_when_started
+from splitcast.settings.replica_settings import read_replica_settings
+from splitcast.settings.site_configuration import load_site_configuration
+from splitcast.storage.readings.loss_report import GAP_FILE, LOSS_FILE
+from splitcast.system.files import sync_directory
+from splitcast.worker.monitors.loss_monitor import read_loss_problems
 
 
 @click.command()

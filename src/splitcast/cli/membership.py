@@ -9,13 +9,13 @@ import click
 from splitcast.cli.options import EXISTING_FILE
 from splitcast.errors import InputError
 from splitcast.region import membership
-from splitcast.region.files import lock_file
 from splitcast.region.link_suggestions import suggest_links
 from splitcast.region.manifest import Manifest, compute_manifest_digest
 from splitcast.region.manifest_file import read_manifest, write_manifest
 from splitcast.region.table import escape_formula
 from splitcast.region.topology import extract_site_manifests
 from splitcast.region.topology_files import read_links
+from splitcast.system.files import lock_file
 
 
 def _lock_manifest(context: click.Context, _: click.Parameter, path: Path) -> Path:

@@ -8,16 +8,12 @@ import click
 import msgspec
 from msgspec.structs import replace
 
+from splitcast.admin.document_editing import edit_settings, read_site
 from splitcast.cli.credentials import print_new_token
 from splitcast.cli.options import directory_argument
 from splitcast.errors import InputError
-from splitcast.region.api_access import DEFAULT_REQUESTS_PER_S, NamedToken, TokenName
-from splitcast.region.site_configuration import (
-    SiteSettings,
-    generate_token,
-    read_settings,
-)
-from splitcast.site.replica.editing import edit_settings, read_site
+from splitcast.settings.api_access import DEFAULT_REQUESTS_PER_S, NamedToken, TokenName
+from splitcast.settings.site_configuration import SiteSettings, generate_token, read_settings
 
 
 @click.command()

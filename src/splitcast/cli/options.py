@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from splitcast.region.site_configuration import DEFAULT_PEER_BUDGET, MIN_PEER_BUDGET, HttpsMode
+from splitcast.settings.site_configuration import DEFAULT_PEER_BUDGET, MIN_PEER_BUDGET, HttpsMode
 
 EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 EXISTING_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)

@@ -8,6 +8,7 @@ from typing import IO, Any
 
 import click
 
+from splitcast.admin.site_directory import yield_to_site
 from splitcast.cli.changes import (
     describe_counts,
     load_current_configuration,
@@ -18,11 +19,10 @@ from splitcast.cli.options import EXISTING_FILE, directory_argument
 from splitcast.cli.progress import create_progress
 from splitcast.cli.source import add_source_options, pop_description
 from splitcast.errors import InputError
-from splitcast.ingest.cells import quote_text
 from splitcast.ingest.files import parse_files
 from splitcast.ingest.parser import create_site_parser
-from splitcast.ingest.report import ParsedReadings
-from splitcast.site.priority import yield_to_site
+from splitcast.ingest.samples.cells import quote_text
+from splitcast.ingest.samples.report import ParsedReadings
 
 MAX_LISTED_NAMES = 10
 

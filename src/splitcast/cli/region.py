@@ -36,12 +36,13 @@ from splitcast.cluster.provisioning import (
 from splitcast.errors import InputError
 from splitcast.ingest.files import read_readings_file
 from splitcast.region.detector_details import write_detector_details
-from splitcast.region.manifest import UNITS, UNSPECIFIED_UNIT, Manifest, Quantity
+from splitcast.region.manifest import Manifest
 from splitcast.region.manifest_file import write_manifest
 from splitcast.region.membership import get_detector_owners
 from splitcast.region.parameters import create_parameters, list_public_holidays
-from splitcast.region.readings import ReadingBlock
 from splitcast.region.topology import build_manifest, read_topology
+from splitcast.schema.quantities import UNITS, UNSPECIFIED_UNIT, Quantity
+from splitcast.schema.readings import ReadingBlock
 from splitcast.simulation.topology import generate_topology
 
 MISSING_TIME_ZONE_MESSAGE = (

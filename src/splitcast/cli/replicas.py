@@ -11,34 +11,34 @@ from pathlib import Path
 import click
 import msgspec
 
+from splitcast.admin.document_editing import edit_site
+from splitcast.admin.replica_directory import convert_site, copy_replica, recover_replica
+from splitcast.admin.site_directory import update_card, write_api_identity
 from splitcast.cli.options import NEW_DIRECTORY, PORT, directory_argument
-from splitcast.cluster.replica_directory import convert_site, copy_replica, recover_replica
-from splitcast.cluster.site_directory import update_card, write_api_identity
 from splitcast.errors import InputError, OutdatedSiteError, SplitcastError
 from splitcast.region.manifest_file import MAX_REPLICA_ADDRESSES, validate_host
 from splitcast.region.membership import CARD_FILE, read_card
-from splitcast.region.replica_settings import (
-    FIRST_REPLICA_NAME,
-    ReplicaSettings,
-    read_replica_settings,
-    start_generation,
-)
-from splitcast.region.site_configuration import is_loopback, load_site_configuration
-from splitcast.region.site_files import lock_site_files
-from splitcast.replication.messages import STORAGE_FAULTS, Member, MemberChange
-from splitcast.replication.status import MemberStatus
-from splitcast.site.replica.control import (
+from splitcast.replica.control import (
     ChangeConfiguration,
     GetStatus,
     send_request,
     send_when_started,
 )
-from splitcast.site.replica.editing import edit_site
-from splitcast.site.replica.keys import register_key
-from splitcast.site.replica.link import CONNECT_TIMEOUT_S, open_replication_listener
-from splitcast.storage.lock import is_site_running
-from splitcast.storage.readings import ReadingStore
-from splitcast.storage.store_format import require_current_format
+from splitcast.replica.keys import register_key
+from splitcast.replica.link import CONNECT_TIMEOUT_S, open_replication_listener
+from splitcast.replication.messages import STORAGE_FAULTS, Member, MemberChange
+from splitcast.schema.replication_status import MemberStatus
+from splitcast.settings.replica_settings import (
+    FIRST_REPLICA_NAME,
+    ReplicaSettings,
+    read_replica_settings,
+    start_generation,
+)
+from splitcast.settings.site_configuration import is_loopback, load_site_configuration
+from splitcast.settings.site_files import lock_site_files
+from splitcast.storage.common.lock import is_site_running
+from splitcast.storage.readings.store import ReadingStore
+from splitcast.storage.readings.store_format import require_current_format
 
 MAX_LAG_ENTRY_COUNT = 4  # 2 s of steps
 

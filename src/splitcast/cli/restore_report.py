@@ -15,15 +15,16 @@ from typing import IO, cast
 import click
 import numpy as np
 
-from splitcast.ingest.csv_export import write_csv
-from splitcast.ingest.samples import QUANTITIES
-from splitcast.ingest.timestamps import format_timestamp
-from splitcast.region.files import PRIVATE_MODE
-from splitcast.region.manifest import Quantity, RegionParameters
-from splitcast.region.readings import ReadingBlock
-from splitcast.region.site_configuration import STATE_DIRECTORY
-from splitcast.storage.chunks import find_readings
-from splitcast.storage.restoration import ChunkComparison, Mask, select_cells
+from splitcast.ingest.formats.csv_export import write_csv
+from splitcast.ingest.samples.samples import QUANTITIES
+from splitcast.ingest.samples.timestamps import format_timestamp
+from splitcast.schema.quantities import Quantity
+from splitcast.schema.readings import ReadingBlock
+from splitcast.schema.region_parameters import RegionParameters
+from splitcast.settings.site_configuration import STATE_DIRECTORY
+from splitcast.storage.backup.restoration import ChunkComparison, Mask, select_cells
+from splitcast.storage.readings.chunks import find_readings
+from splitcast.system.files import PRIVATE_MODE
 
 DIFFERENT_FILE = "different.csv"
 DELETED_IN_STORE_FILE = "deleted-in-store.csv"

@@ -10,13 +10,13 @@ from splitcast.cli.options import EXISTING_DIRECTORY
 from splitcast.cluster.process_title import COLOCATED_COUNT_VARIABLE
 from splitcast.engine.checkpoint import Provenance
 from splitcast.errors import CorruptStoreError, InputError
-from splitcast.ingest.timestamps import format_timestamp
-from splitcast.region.replica_settings import read_replica_settings
-from splitcast.region.site_configuration import load_site_configuration
-from splitcast.site.process import run_site_process
-from splitcast.storage.checkpoints import CheckpointStore
-from splitcast.storage.lock import lock_site_directory
-from splitcast.storage.mounts import require_mounted_state
+from splitcast.ingest.samples.timestamps import format_timestamp
+from splitcast.settings.replica_settings import read_replica_settings
+from splitcast.settings.site_configuration import load_site_configuration
+from splitcast.site.server_main import run_site_process
+from splitcast.storage.common.lock import lock_site_directory
+from splitcast.storage.common.mounts import require_mounted_state
+from splitcast.storage.steps.checkpoints import CheckpointStore
 
 
 @click.command()
@@ -42,7 +42,7 @@ def force_recovery(site_directory: Path) -> None:
     state_directory = load_site_configuration(site_directory).state_directory
     require_mounted_state(state_directory)
     if read_replica_settings(site_directory):
-        from splitcast.storage.replica_log import read_log  # `site run` does not pay for it
+        from splitcast.storage.replica_log.store import read_log
 
         if not read_log(state_directory).group.members:
             raise InputError(

@@ -4,9 +4,9 @@ from pathlib import Path
 
 import click
 
+from splitcast.admin.document_copies import EDITABLE_NAMES, apply_document, export_document
 from splitcast.cli.options import EXISTING_FILE, directory_argument
-from splitcast.region.site_configuration import SETTINGS_FILE
-from splitcast.site.replica.applying import EDITABLE_NAMES, apply_document, export_document
+from splitcast.settings.site_configuration import SETTINGS_FILE
 
 
 @click.command()

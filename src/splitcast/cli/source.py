@@ -10,12 +10,12 @@ import click
 import msgspec
 from msgspec import inspect
 
+from splitcast.admin.document_editing import edit_site, read_site
 from splitcast.cli.options import directory_argument
 from splitcast.errors import InputError
-from splitcast.ingest import source
-from splitcast.ingest.source import SourceDescription
-from splitcast.region.site_configuration import read_settings
-from splitcast.site.replica.editing import edit_site, read_site
+from splitcast.ingest.samples import source
+from splitcast.ingest.samples.source import SourceDescription
+from splitcast.settings.site_configuration import read_settings
 
 PARAMETER_PREFIX = "source_field_"
 

@@ -1,1 +1,5 @@
-"""Region and site provisioning, the supervisor, the feeder, diagnosis and the demo."""
+"""Many sites under one party's control: provisioning, the supervisor and the feeder.
+
+A region directory has a self-contained directory per site, and cluster.json lists their addresses
+and tokens. The sites never depend on anything here.
+"""

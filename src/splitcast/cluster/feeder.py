@@ -14,16 +14,13 @@ import orjson
 import xxhash
 from numpy.typing import NDArray
 
-from splitcast.cluster.api_client import (
-    KeyConflictError,
-    RequestRefusedError,
-    TokenRefusedError,
-    request_json,
-)
+from splitcast.admin.api_client import KeyConflictError, RequestRefusedError, TokenRefusedError
 from splitcast.cluster.inventory import ClusterSite, InventoryCache
-from splitcast.ingest.samples import LITERAL_TEXTS
-from splitcast.region.manifest import UNSPECIFIED_UNIT, RegionParameters
-from splitcast.region.readings import ReadingBlock
+from splitcast.cluster.site_requests import request_json
+from splitcast.ingest.samples.samples import LITERAL_TEXTS
+from splitcast.schema.quantities import UNSPECIFIED_UNIT
+from splitcast.schema.readings import ReadingBlock
+from splitcast.schema.region_parameters import RegionParameters
 from splitcast.simulation.traffic import MAX_LATE_S, SiteTraffic
 
 RETRY_DELAY_S = 1.0

@@ -8,11 +8,12 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from splitcast.cluster.api_client import send_request
+from splitcast.admin.api_client import send_request
 from splitcast.errors import InputError
 from splitcast.region.manifest import Manifest, matches_manifest_digest
-from splitcast.region.table import decode_text, parse_table
+from splitcast.region.table import parse_table
 from splitcast.region.topology import extract_site_manifests
+from splitcast.system.files import decode_text
 
 MAX_THREAD_COUNT = 64
 

@@ -6,21 +6,21 @@ from contextlib import closing
 from itertools import repeat
 from pathlib import Path
 
+from splitcast.admin.document_editing import ReadingWriter, can_write_directly
 from splitcast.cluster.workers import create_worker_pool
 from splitcast.errors import InputError
 from splitcast.region.manifest import Manifest
 from splitcast.region.membership import get_detector_owners
-from splitcast.region.readings import ReadingBlock, select_detectors
-from splitcast.region.site_configuration import load_site_configuration
+from splitcast.schema.readings import ReadingBlock, select_detectors
+from splitcast.settings.site_configuration import load_site_configuration
 from splitcast.simulation.traffic import generate_site_readings
-from splitcast.site.replica.editing import ReadingWriter, can_write_directly
-from splitcast.storage.changes import create_change_id
-from splitcast.storage.chunks import split_block
-from splitcast.storage.lock import is_site_running, lock_site_directory
-from splitcast.storage.mounts import require_mounted_state
-from splitcast.storage.operations import ImportReadings
-from splitcast.storage.readings import ReadingStore
-from splitcast.storage.store_format import require_current_format
+from splitcast.storage.common.lock import is_site_running, lock_site_directory
+from splitcast.storage.common.mounts import require_mounted_state
+from splitcast.storage.readings.changes import create_change_id
+from splitcast.storage.readings.chunks import split_block
+from splitcast.storage.readings.operations import ImportReadings
+from splitcast.storage.readings.store import ReadingStore
+from splitcast.storage.readings.store_format import require_current_format
 
 
 def find_unknown_detectors(manifest: Manifest, block: ReadingBlock) -> list[str]:

@@ -17,11 +17,10 @@ from msgspec.structs import replace
 
 from splitcast.errors import InputError, SplitcastError
 from splitcast.region.documents import CACHE_VERSION_FILE
-from splitcast.region.files import PRIVATE_MODE, replace_file
 from splitcast.region.manifest import SiteEntry
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
-from splitcast.region.replica_settings import CacheVersion, read_replica_settings
-from splitcast.region.site_configuration import (
+from splitcast.settings.replica_settings import CacheVersion, read_replica_settings
+from splitcast.settings.site_configuration import (
     API_CERTIFICATE_FILE,
     REPLICA_FILE,
     get_api_url,
@@ -29,6 +28,7 @@ from splitcast.region.site_configuration import (
     load_site_configuration,
     read_settings,
 )
+from splitcast.system.files import PRIVATE_MODE, replace_file
 
 INVENTORY_VERSION = 1
 INVENTORY_FILE = "cluster.json"

@@ -10,25 +10,25 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from splitcast.cluster.inventory import REPLICAS_DIRECTORY, SITES_DIRECTORY
-from splitcast.cluster.replica_directory import copy_founding_replica, found_group, get_listen_host
-from splitcast.cluster.site_directory import (
+from splitcast.admin.replica_directory import copy_founding_replica, found_group, get_listen_host
+from splitcast.admin.site_directory import (
     create_settings,
     initialize_site_directory,
     write_api_identity,
 )
+from splitcast.cluster.inventory import REPLICAS_DIRECTORY, SITES_DIRECTORY
 from splitcast.cluster.workers import create_worker_pool
 from splitcast.errors import InputError, StorageError
-from splitcast.region.approval import install_manifest
-from splitcast.region.files import sync_directory
 from splitcast.region.manifest import Manifest
 from splitcast.region.manifest_file import MANIFEST_FILE, validate_manifest, write_manifest
 from splitcast.region.membership import SiteCard
-from splitcast.region.replica_settings import ReplicaSettings
-from splitcast.region.site_configuration import DEFAULT_PEER_BUDGET, HttpsMode, SiteSettings
 from splitcast.region.topology import extract_site_manifests
 from splitcast.replication.messages import Member
-from splitcast.storage.lock import lock_site_directory
+from splitcast.settings.approval import install_manifest
+from splitcast.settings.replica_settings import ReplicaSettings
+from splitcast.settings.site_configuration import DEFAULT_PEER_BUDGET, HttpsMode, SiteSettings
+from splitcast.storage.common.lock import lock_site_directory
+from splitcast.system.files import sync_directory
 
 DEFAULT_BASE_PORT = 7100  # 2,000 sites stay below every common ephemeral port range
 MAX_VOTER_COUNT = 5

@@ -26,9 +26,8 @@ from splitcast.engine.checkpoint import (
     pack_arrays,
     unpack_arrays,
 )
-from splitcast.engine.forecast import Forecast
 from splitcast.engine.neighbor import Neighbor
-from splitcast.engine.publisher import ForecastPublisher, Publication
+from splitcast.engine.publisher import ForecastPublisher, PreparedForecast
 from splitcast.engine.receiver import FrameReceiver
 from splitcast.engine.recovery import Recovery
 from splitcast.engine.replay_origin import MIN_RELAY_TIMEOUT_STEPS, RELAY_TIMEOUT_S, Origin
@@ -40,7 +39,7 @@ from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import LiveEncoding
 from splitcast.model.site_model import SiteModel
 from splitcast.protocol.budget import FRAME_OVERHEAD, TokenBucket
-from splitcast.protocol.clock import Instant, RegionClock, compute_phase
+from splitcast.protocol.clock import RegionClock, compute_phase
 from splitcast.protocol.layout import compute_layout_digests
 from splitcast.protocol.messages import (
     MESSAGE_SIZES,
@@ -56,7 +55,9 @@ from splitcast.protocol.messages import (
 from splitcast.protocol.outbox import Outbox, SendWindow, get_frame_cost, is_expired
 from splitcast.protocol.quantization import quantize_payloads
 from splitcast.region.manifest import Manifest
-from splitcast.region.site_configuration import DEFAULT_PEER_BUDGET
+from splitcast.schema.forecast import Forecast
+from splitcast.schema.instant import Instant
+from splitcast.settings.site_configuration import DEFAULT_PEER_BUDGET
 
 
 @dataclass(frozen=True)
@@ -158,8 +159,8 @@ class Engine:
         # Of this slot and the next, as planned one slot earlier: a clock jump makes no step late.
         self._due_time = self._next_due_time = math.inf
         self._last_send_time = -math.inf
-        self._pending: tuple[Checkpoint, Publication, float | None] | None = None
-        self._confirmed: Publication | None = None  # saved, but not published yet
+        self._pending: tuple[Checkpoint, PreparedForecast, float | None] | None = None
+        self._confirmed: PreparedForecast | None = None  # saved, but not published yet
         self._selected: dict[str, list[Message]] = {}
         self._live_encoding: LiveEncoding | None = None
         self._live_payloads: list[bytes] = []
@@ -401,7 +402,7 @@ class Engine:
             )
             self.publisher.publish(publication)
 
-    def _prepare_publication(self, step: int, now: Instant) -> Publication:
+    def _prepare_publication(self, step: int, now: Instant) -> PreparedForecast:
         live_messages = self._admit_live_messages(step, now)
         forecaster = self.model.create_forecaster()
         publication = self.publisher.prepare_publication(step, forecaster, live_messages, now)

@@ -3,8 +3,9 @@
 import math
 
 from splitcast.engine.admission import Admission
-from splitcast.protocol.clock import MAX_RATE_ERROR, ClockMonitor, Instant
+from splitcast.protocol.clock import MAX_RATE_ERROR, ClockMonitor
 from splitcast.protocol.messages import Frame, Message, PeerRecord
+from splitcast.schema.instant import Instant
 
 MAX_INCARNATION_COUNT = 64
 MAX_MONOTONIC_S = 2.0**42  # in microseconds, it fits a frame's int64

@@ -11,15 +11,17 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from splitcast.engine.forecast import Forecast, Mode
 from splitcast.engine.replay_origin import Origin, ReplayOrigins
 from splitcast.history.baselines import predict_typical
 from splitcast.history.history import History
 from splitcast.model.forecaster import Forecaster, LiveEncoding, Prediction
-from splitcast.protocol.clock import ROUNDING_S, Instant, RegionClock, compute_phase
+from splitcast.protocol.clock import ROUNDING_S, RegionClock, compute_phase
 from splitcast.protocol.messages import LIVE_ROW_COUNT, MAX_STALENESS, Frame, Message
 from splitcast.protocol.quantization import dequantize_payloads
 from splitcast.region.manifest import Manifest
+from splitcast.schema.forecast import Forecast
+from splitcast.schema.forecast_schema import Mode
+from splitcast.schema.instant import Instant
 
 # Fraction of a step by which inputs expire early, since a neighbor's clock may be slightly ahead.
 EXPIRY_MARGIN = 0.4
@@ -48,7 +50,7 @@ class ModelInputs(NamedTuple):
 
 
 @dataclass(frozen=True, slots=True)
-class Publication:
+class PreparedForecast:
     """A forecast and the conditions under which it stays valid."""
 
     snapshot: Snapshot
@@ -76,8 +78,8 @@ class ForecastPublisher:
         interval_s, age_s = self._parameters.interval_s, 2 * clock.step_period_s + longest_s
         lag_s = math.ceil(age_s / interval_s) * interval_s
         self._max_origin_lag_s = max(min(lag_s, MAX_ORIGIN_LAG_S), interval_s)
-        self._publication: Publication | None = None
-        self._fallback: tuple[Publication, Forecast] | None = None
+        self._publication: PreparedForecast | None = None
+        self._fallback: tuple[PreparedForecast, Forecast] | None = None
         self._local_prediction: tuple[ModelInputs, Prediction] | None = None
         self.snapshot: Snapshot | None = None
 
@@ -137,11 +139,11 @@ class ForecastPublisher:
 
     def prepare_publication(
         self, step: int, forecaster: Forecaster, live_messages: list[Message | None], now: Instant
-    ) -> Publication:
+    ) -> PreparedForecast:
         """Compute the forecast of `step` without making it visible."""
         return self._build_publication(Snapshot(step, forecaster, live_messages), now)
 
-    def publish(self, publication: Publication) -> None:
+    def publish(self, publication: PreparedForecast) -> None:
         if self._publication and self._publication.forecast.origin > publication.forecast.origin:
             # The origin has moved while this step waited for its commit. `get_forecast` renews it.
             publication = replace(publication, history_version=-1)
@@ -183,7 +185,7 @@ class ForecastPublisher:
         """Return the time for `is_usable` that also rejects inputs about to expire."""
         return now.monotonic + RENEWAL_LEAD * self._clock.step_period_s
 
-    def get_fallback_forecast(self, publication: Publication | None = None) -> Forecast:
+    def get_fallback_forecast(self, publication: PreparedForecast | None = None) -> Forecast:
         """Return the forecast of `publication`, by default the current one, without neighbors."""
         publication = publication or self._publication
         assert publication is not None
@@ -204,7 +206,7 @@ class ForecastPublisher:
         clock = self._clock
         return min(expiry_step * clock.step_period_s, clock.get_time(message.expiry_time))
 
-    def _build_publication(self, snapshot: Snapshot, now: Instant) -> Publication:
+    def _build_publication(self, snapshot: Snapshot, now: Instant) -> PreparedForecast:
         # Read before the readings: a concurrent write then invalidates this result.
         history_version = self._history.version
         latest_reading = self._history.latest_timestamp
@@ -231,7 +233,7 @@ class ForecastPublisher:
         )
         expiry_times = map(self._get_expiry_region_time, messages.values())
         expiry_region_time = min(expiry_times, default=math.inf)
-        return Publication(
+        return PreparedForecast(
             snapshot, inputs, prediction, forecast, history_version, expiry_region_time
         )
 

@@ -15,7 +15,6 @@ from splitcast.protocol.clock import (
     MAX_UNCONFIRMED_RECORD_S,
     RATE_WINDOW_S,
     ClockMonitor,
-    Instant,
     RegionClock,
 )
 from splitcast.protocol.messages import (
@@ -27,7 +26,8 @@ from splitcast.protocol.messages import (
     PeerRecord,
 )
 from splitcast.protocol.quantization import has_valid_scales
-from splitcast.region.manifest import RegionParameters
+from splitcast.schema.instant import Instant
+from splitcast.schema.region_parameters import RegionParameters
 
 MAX_ORIGIN = 2**40  # keeps timestamp arithmetic within int64
 RESPONSE_MARGIN = 0.1  # of a step, between the check of an input's age and the response

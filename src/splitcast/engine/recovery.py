@@ -13,8 +13,9 @@ from typing import NamedTuple
 
 from splitcast.engine.checkpoint import Checkpoint, Provenance
 from splitcast.engine.neighbor import Neighbor
-from splitcast.protocol.clock import Instant, RegionClock, extrapolate_region_time
+from splitcast.protocol.clock import RegionClock, extrapolate_region_time
 from splitcast.protocol.messages import PeerRecord
+from splitcast.schema.instant import Instant
 
 LISTEN_DURATION_S = 2.0
 POLL_INTERVAL_S = 0.1  # at which a listening site reads its neighbors' answers

@@ -4,9 +4,9 @@ from collections.abc import Iterator
 
 from splitcast.engine.engine import Engine
 from splitcast.engine.neighbor import Neighbor
-from splitcast.engine.status import NeighborState, NeighborStatus, SiteStatus
-from splitcast.problems import Problem
-from splitcast.protocol.clock import Instant
+from splitcast.schema.instant import Instant
+from splitcast.schema.problems import Problem
+from splitcast.schema.status import NeighborState, NeighborStatus, SiteStatus
 
 
 def build_status(engine: Engine, now: Instant) -> SiteStatus:

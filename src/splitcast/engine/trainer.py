@@ -8,9 +8,8 @@ from msgspec import Struct
 from splitcast.engine.neighbor import Neighbor
 from splitcast.engine.shedding import UpdateShedder
 from splitcast.engine.stash import Stash, StashEntry
-from splitcast.history.arrays import Booleans, Floats
 from splitcast.history.history import History
-from splitcast.model.replay import Replay, Workspace
+from splitcast.model.compiler.executor import CompiledFunction, Workspace
 from splitcast.model.site_model import SiteModel, TrainResult
 from splitcast.protocol.batch_schedule import get_batch_origins
 from splitcast.protocol.messages import (
@@ -26,7 +25,8 @@ from splitcast.protocol.quantization import (
     quantize_rows,
     split_payloads,
 )
-from splitcast.region.manifest import RegionParameters
+from splitcast.schema.arrays import Booleans, Floats
+from splitcast.schema.region_parameters import RegionParameters
 
 _NO_ROWS, _ALL_ROWS = bytes([False] * BATCH_SIZE), bytes([True] * BATCH_SIZE)
 
@@ -53,11 +53,13 @@ class SplitTrainer:
         self._stash = stash
         # Each converts the rows of all neighbors at once. The key is the number of batches.
         workspace = Workspace()
-        self._quantizers = defaultdict[int, Replay](
-            lambda: Replay(lambda _, *rows: [quantize_rows(np.concatenate(rows, 0))], workspace)
+        self._quantizers = defaultdict[int, CompiledFunction](
+            lambda: CompiledFunction(
+                lambda _, *rows: [quantize_rows(np.concatenate(rows, 0))], workspace
+            )
         )
-        self._dequantizers = defaultdict[int, Replay](
-            lambda: Replay(lambda _, rows: list(dequantize_rows(rows)), workspace)
+        self._dequantizers = defaultdict[int, CompiledFunction](
+            lambda: CompiledFunction(lambda _, rows: list(dequantize_rows(rows)), workspace)
         )
 
     def run_step(self, step: int, origin: int, shedder: UpdateShedder) -> TrainingStep:

@@ -20,16 +20,12 @@ from splitcast.evaluation.scores import Scorer, Scores
 from splitcast.evaluation.site_runner import RunOptions, count_rounds, run_site
 from splitcast.evaluation.trees import run_trees
 from splitcast.ingest.files import read_readings_file
-from splitcast.ingest.source import SourceDescription
-from splitcast.region.manifest import (
-    Manifest,
-    Quantity,
-    RegionParameters,
-    SiteEntry,
-    get_default_history_days,
-)
+from splitcast.ingest.samples.source import SourceDescription
+from splitcast.region.manifest import Manifest, SiteEntry
 from splitcast.region.manifest_file import validate_parameters
 from splitcast.region.topology import build_manifest, extract_site_manifests, read_topology
+from splitcast.schema.quantities import Quantity
+from splitcast.schema.region_parameters import RegionParameters, get_default_history_days
 
 VARIANTS = {
     "joint": "the product",

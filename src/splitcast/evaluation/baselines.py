@@ -12,8 +12,8 @@ from splitcast.evaluation.series import (
     fill_missing,
     shift_rows,
 )
-from splitcast.history.arrays import Floats
-from splitcast.region.manifest import Quantity
+from splitcast.schema.arrays import Floats
+from splitcast.schema.quantities import Quantity
 
 
 class Baselines:

@@ -15,11 +15,11 @@ from splitcast.evaluation.input_faults import (
     remove_readings,
 )
 from splitcast.evaluation.schedule import Schedule
-from splitcast.history.arrays import Booleans
-from splitcast.history.time_grid import DAY_S, HOUR_S
 from splitcast.model.config import ModelConfig
 from splitcast.region.manifest import Manifest, SiteEntry
 from splitcast.region.membership import get_detector_owners
+from splitcast.schema.arrays import Booleans
+from splitcast.schema.time_grid import DAY_S, HOUR_S
 
 CASES = {
     "mature": "every site as it is",

@@ -6,10 +6,10 @@ import numpy as np
 
 from splitcast.evaluation.dataset import Dataset
 from splitcast.evaluation.metrics import ErrorTotals, Float64s
-from splitcast.history.arrays import Booleans, Floats, average_present
 from splitcast.history.congestion import CONGESTED_RATIO, FLOWING_RATIO, compute_free_flow_speeds
 from splitcast.region.manifest import Manifest
 from splitcast.region.membership import get_detector_owners
+from splitcast.schema.arrays import Booleans, Floats, average_present
 
 QUEUE_HOP_COUNT = 3
 MAX_ROAD_DEGREE = 3  # mean outgoing links; above it, links connect all nearby detectors

@@ -9,16 +9,11 @@ from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from splitcast.errors import InputError
-from splitcast.history.time_grid import DAY_S, HOUR_S
-from splitcast.region.manifest import (
-    HORIZONS_MIN,
-    Link,
-    Manifest,
-    Quantity,
-    RegionParameters,
-    SiteEntry,
-)
-from splitcast.region.readings import ReadingBlock
+from splitcast.region.manifest import Link, Manifest, SiteEntry
+from splitcast.schema.quantities import HORIZONS_MIN, Quantity
+from splitcast.schema.readings import ReadingBlock
+from splitcast.schema.region_parameters import RegionParameters
+from splitcast.schema.time_grid import DAY_S, HOUR_S
 
 LABEL_WINDOW_S = 300
 MIN_DURATION_S = 6 * HOUR_S  # the last 20% must be longer than the longest horizon

@@ -2,7 +2,7 @@
 
 from splitcast.evaluation.dataset import Dataset
 from splitcast.history.history import History
-from splitcast.history.time_grid import HOUR_S
+from splitcast.schema.time_grid import HOUR_S
 
 # Seconds of the site's own newest readings that are missing in each scored condition.
 HIDDEN_S = {"all": 0, "feed_late": 600, "feed_outage": 6 * HOUR_S}

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import Floats
+from splitcast.schema.arrays import Floats
 
 
 class Forecasts(NamedTuple):

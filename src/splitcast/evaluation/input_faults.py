@@ -11,9 +11,9 @@ from typing import NamedTuple
 import numpy as np
 
 from splitcast.evaluation.dataset import Dataset
-from splitcast.history.arrays import Booleans, Floats
-from splitcast.history.time_grid import DAY_S, HOUR_S
 from splitcast.region.manifest import Manifest
+from splitcast.schema.arrays import Booleans, Floats
+from splitcast.schema.time_grid import DAY_S, HOUR_S
 
 
 class EpisodeRate(NamedTuple):

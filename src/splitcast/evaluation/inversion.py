@@ -11,7 +11,7 @@ import numpy as np
 
 from splitcast.evaluation.metrics import Float64s
 from splitcast.evaluation.reconstruction import standardize_columns
-from splitcast.history.arrays import Floats, Integers
+from splitcast.schema.arrays import Floats, Integers
 
 RIDGE_PENALTIES = (1e-5, 1e-3, 1e-2, 1e-1, 1.0)  # per known row
 SELECTED_COUNT = 48  # columns per detector and ranking

@@ -25,9 +25,10 @@ from splitcast.evaluation.reconstruction import (
 from splitcast.evaluation.schedule import Schedule
 from splitcast.evaluation.series import Series, compute_window_means, fill_missing
 from splitcast.evaluation.site_runner import RunOptions
-from splitcast.history.time_grid import DAY_S
 from splitcast.protocol.messages import BATCH_SIZE, MessageKind
-from splitcast.region.manifest import HORIZONS_MIN, Manifest
+from splitcast.region.manifest import Manifest
+from splitcast.schema.quantities import HORIZONS_MIN
+from splitcast.schema.time_grid import DAY_S
 
 REPORT_VERSION = 1
 MIN_DAYS = 3

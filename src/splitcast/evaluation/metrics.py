@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from splitcast.history.time_grid import DAY_S
+from splitcast.schema.time_grid import DAY_S
 
 CONFIDENCE_LEVEL = 0.95
 RESAMPLE_COUNT = 2000

@@ -24,7 +24,7 @@ from splitcast.evaluation.scores import (
     SPEED_KEYS,
     Scores,
 )
-from splitcast.region.manifest import HORIZONS_MIN
+from splitcast.schema.quantities import HORIZONS_MIN
 
 REPORT_VERSION = 1
 COMPARISONS = (  # (variant, control)

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 from splitcast.evaluation.dataset import Dataset
-from splitcast.history.time_grid import DAY_S, HOUR_S
+from splitcast.schema.time_grid import DAY_S, HOUR_S
 
 Span = Literal["middle", "last"]
 

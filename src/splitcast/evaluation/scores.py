@@ -16,12 +16,12 @@ from splitcast.evaluation.dataset import Dataset
 from splitcast.evaluation.feeds import HIDDEN_S
 from splitcast.evaluation.forecasts import Forecasts
 from splitcast.evaluation.metrics import ErrorTotals, choose_block_rows, sum_errors
-from splitcast.history.arrays import Booleans, Floats
 from splitcast.history.congestion import CONGESTED_RATIO
-from splitcast.history.time_grid import DAY_S
 from splitcast.model.network import INTERVAL_TAIL
 from splitcast.region.manifest import Manifest
 from splitcast.region.membership import get_detector_owners
+from splitcast.schema.arrays import Booleans, Floats
+from splitcast.schema.time_grid import DAY_S
 
 GENERAL_SLICES = ("all", "boundary", "sudden_change", "feed_late", "feed_outage", "not_repeated")
 CONGESTION_SLICES = ("congested", "neighbor_queue")  # empty without speeds

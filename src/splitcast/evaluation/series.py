@@ -7,9 +7,9 @@ neither weaken a control nor select other labels.
 import numpy as np
 
 from splitcast.evaluation.dataset import Dataset
-from splitcast.history.arrays import Booleans, Floats
-from splitcast.history.time_grid import DAY_S, HOUR_S, SATURDAY, TimeGrid
-from splitcast.region.manifest import Quantity
+from splitcast.schema.arrays import Booleans, Floats
+from splitcast.schema.quantities import Quantity
+from splitcast.schema.time_grid import DAY_S, HOUR_S, SATURDAY, TimeGrid
 
 # Weights of a source day in another day's profile; 1 if both are Monday to Friday.
 SAME_WEEKDAY_WEIGHT = 2.0

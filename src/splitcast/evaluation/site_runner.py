@@ -23,10 +23,10 @@ from splitcast.evaluation.schedule import Schedule
 from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import Forecaster
-from splitcast.protocol.clock import Instant
 from splitcast.protocol.messages import LIVE_ROW_COUNT, MessageKind, decode_frames
 from splitcast.protocol.quantization import dequantize_payloads, quantize_rows
 from splitcast.region.manifest import Manifest
+from splitcast.schema.instant import Instant
 
 FAILURE_ROUND_COUNT = 48  # one hour of 5-minute readings at the default schedule
 ROUND_PHASE = 0.999  # later than the phase of any site

@@ -11,7 +11,7 @@ from rich.text import Text
 
 from splitcast.evaluation.metrics import Gain
 from splitcast.evaluation.scores import COVERAGE_KEYS, DEAD_SLICE, GENERAL_SLICES, SPEED_KEYS
-from splitcast.region.manifest import HORIZONS_MIN
+from splitcast.schema.quantities import HORIZONS_MIN
 
 GAIN_SLICES = GENERAL_SLICES[:5]  # as many as fit 80 columns
 SPEED_SLICES = list(SPEED_KEYS)[1:]

@@ -11,8 +11,9 @@ import numpy as np
 
 from splitcast.evaluation.dataset import Dataset
 from splitcast.evaluation.series import Series, compute_window_means, fill_missing, shift_rows
-from splitcast.history.arrays import Floats, Integers
-from splitcast.region.manifest import Link, Quantity
+from splitcast.region.manifest import Link
+from splitcast.schema.arrays import Floats, Integers
+from splitcast.schema.quantities import Quantity
 
 ANALOG_DAYS = (1, 7, 14, 21)
 RECENT_DAYS = 7

@@ -24,8 +24,8 @@ from splitcast.evaluation.series import (
     shift_rows,
 )
 from splitcast.evaluation.tree_features import Deviations
-from splitcast.history.arrays import Floats, Integers
-from splitcast.region.manifest import HORIZONS_MIN
+from splitcast.schema.arrays import Floats, Integers
+from splitcast.schema.quantities import HORIZONS_MIN
 
 # (samples per horizon, trees) for each condition. Less history gets proportionally fewer trees.
 MODEL_SIZES = {"all": (250_000, 360), "feed_late": (80_000, 120), "feed_outage": (125_000, 180)}

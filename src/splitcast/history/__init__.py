@@ -1,1 +1,6 @@
-"""The in-memory window of readings, its screening and its time-of-day profiles. No I/O."""
+"""A site's recent readings in memory, as the model may see them. No I/O.
+
+`history.History` holds a window of readings. `screening` masks the implausible ones without
+changing the store, and `feed_health` turns its findings into flags. `adjustments` corrects a
+forecast where the readings or an annotation show no normal day.
+"""

@@ -9,13 +9,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import (
-    Booleans,
-    Floats,
-    average_present,
-    replace_nan,
-    round_geometrically,
-)
 from splitcast.history.baselines import (
     MAX_SERVED_BIN_SHARE,
     compute_typical,
@@ -28,7 +21,14 @@ from splitcast.history.baselines import (
 from splitcast.history.feed_health import Disruption, FeedHealth
 from splitcast.history.history import History
 from splitcast.history.screening.occupancy import STANDSTILL_OCCUPANCY
-from splitcast.region.manifest import Quantity
+from splitcast.schema.arrays import (
+    Booleans,
+    Floats,
+    average_present,
+    replace_nan,
+    round_geometrically,
+)
+from splitcast.schema.quantities import Quantity
 
 BIN_WEIGHTS = np.array([1, 0.5, 0.25, 0.125], np.float32)  # newest first
 POOLING_COUNT = 15.0  # vehicles, at which a detector's own factor weighs as much as the site's

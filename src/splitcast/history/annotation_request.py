@@ -12,9 +12,9 @@ from msgspec import Meta, Struct
 
 from splitcast.errors import InputError
 from splitcast.history.history import History
-from splitcast.history.time_grid import DAY_S
-from splitcast.region.annotations import Annotation, Kind, insert_annotations
 from splitcast.region.local_time import parse_local_time
+from splitcast.schema.time_grid import DAY_S
+from splitcast.settings.annotations import Annotation, Kind, insert_annotations
 
 MIN_LEVEL_FRACTION = 0.9  # of the readings since a level began, that are masked
 

@@ -4,7 +4,8 @@ from functools import partial
 
 import numpy as np
 
-from splitcast.history.arrays import (
+from splitcast.history.history import History
+from splitcast.schema.arrays import (
     Booleans,
     Floats,
     Integers,
@@ -14,9 +15,8 @@ from splitcast.history.arrays import (
     round_geometrically,
     zero_missing,
 )
-from splitcast.history.history import History
-from splitcast.history.time_grid import DAY_S, SATURDAY
-from splitcast.region.manifest import HORIZONS_MIN, UNSPECIFIED_UNIT, Quantity
+from splitcast.schema.quantities import HORIZONS_MIN, UNSPECIFIED_UNIT, Quantity
+from splitcast.schema.time_grid import DAY_S, SATURDAY
 
 # Smoothing reaches this far to either side. Further, it would flatten the morning's rise.
 MAX_SMOOTHING_BINS, MAX_SMOOTHING_S = 2, 1200

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from splitcast.history.arrays import Floats, compute_quantiles
+from splitcast.schema.arrays import Floats, compute_quantiles
 
 FREE_FLOW_QUANTILE = 0.85  # of a detector's speeds
 CONGESTED_RATIO = 0.6  # a speed below it is congested

@@ -7,7 +7,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, Integers
 from splitcast.history.periods import compute_closed_shares, find_period_starts, mark_periods
 from splitcast.history.reports import ScreeningReport, build_report
 from splitcast.history.ring import NO_ROW
@@ -17,8 +16,9 @@ from splitcast.history.screening.occupancy import find_undecided_columns
 from splitcast.history.screening.rules import UNKNOWN_NOISE
 from splitcast.history.screening.shifts import Shift
 from splitcast.history.screening.speeds import count_stuck_rows, find_steady_queues
-from splitcast.history.time_grid import DAY_S, HOUR_S
-from splitcast.region.manifest import Quantity
+from splitcast.schema.arrays import Booleans, Floats, Integers
+from splitcast.schema.quantities import Quantity
+from splitcast.schema.time_grid import DAY_S, HOUR_S
 
 STALE_AFTER_S = 900
 WARM_UP_DAYS = 1.5

@@ -6,7 +6,6 @@ from itertools import pairwise
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, Integers
 from splitcast.history.feed_health import FeedHealth
 from splitcast.history.periods import Period, mark_periods, resolve_annotations, resolve_exclusions
 from splitcast.history.reports import ScreeningReport, Span, find_flag_start, find_suspect_spans
@@ -14,10 +13,13 @@ from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause
 from splitcast.history.screening.closures import find_nearby_detectors
 from splitcast.history.screening.snapshot import decode_snapshot, encode_snapshot
-from splitcast.history.time_grid import DAY_S, TimeGrid
-from splitcast.region.annotations import Annotation
-from splitcast.region.manifest import Link, Quantity, RegionParameters
-from splitcast.region.readings import ReadingBlock, resolve_aliases
+from splitcast.region.manifest import Link
+from splitcast.schema.arrays import Booleans, Floats, Integers
+from splitcast.schema.quantities import Quantity
+from splitcast.schema.readings import ReadingBlock, resolve_aliases
+from splitcast.schema.region_parameters import RegionParameters
+from splitcast.schema.time_grid import DAY_S, TimeGrid
+from splitcast.settings.annotations import Annotation
 
 SHIFT_FLAGS = ("implausible", "undecided", "disrupted")
 READING_FLAGS = ("stale", "stuck", "closed", *SHIFT_FLAGS)

@@ -5,9 +5,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, Integers
 from splitcast.history.ring import NO_ROW
-from splitcast.region.annotations import Annotation, Kind
+from splitcast.schema.arrays import Booleans, Floats, Integers
+from splitcast.settings.annotations import Annotation, Kind
 
 
 class Period(NamedTuple):

@@ -10,8 +10,8 @@ import numpy as np
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause
 from splitcast.history.screening.occupancy import compute_undecided_limits
-from splitcast.history.time_grid import DAY_S, HOUR_S
-from splitcast.region.manifest import Quantity
+from splitcast.schema.quantities import Quantity
+from splitcast.schema.time_grid import DAY_S, HOUR_S
 
 FIRST_SEARCH_ROWS = 256
 

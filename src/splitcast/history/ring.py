@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from splitcast.history.arrays import Integers
+from splitcast.schema.arrays import Integers
 
 NO_ROW = np.iinfo(np.int64).max  # later than every row
 

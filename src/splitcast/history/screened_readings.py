@@ -4,13 +4,6 @@ from collections.abc import Callable, Mapping
 
 import numpy as np
 
-from splitcast.history.arrays import (
-    Booleans,
-    Floats,
-    Integers,
-    average_present,
-    average_trailing_rows,
-)
 from splitcast.history.periods import Period, find_newest_starts, find_period_starts, mark_periods
 from splitcast.history.ring import NO_ROW, Ring
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
@@ -19,8 +12,16 @@ from splitcast.history.screening.screener import BLOCK_SIZE, Screener
 from splitcast.history.screening.shifts import LevelState, Shift
 from splitcast.history.screening.snapshot import Snapshot
 from splitcast.history.screening.speeds import find_empty_intervals
-from splitcast.history.time_grid import DAY_S, HOUR_S, TimeGrid
-from splitcast.region.manifest import Quantity, RegionParameters
+from splitcast.schema.arrays import (
+    Booleans,
+    Floats,
+    Integers,
+    average_present,
+    average_trailing_rows,
+)
+from splitcast.schema.quantities import Quantity
+from splitcast.schema.region_parameters import RegionParameters
+from splitcast.schema.time_grid import DAY_S, HOUR_S, TimeGrid
 
 MAX_COVARIATE = 250.0  # above any speed or occupancy; 255 is a common error code
 MAX_COVARIATE_FLOW = 30_000.0  # above any hourly count, and within the range of float16

@@ -8,9 +8,9 @@ import numpy as np
 from splitcast.history.history import History
 from splitcast.history.screening.closures import find_nearby_detectors
 from splitcast.history.screening.reference import TOLERANCES
-from splitcast.history.time_grid import DAY_S
 from splitcast.region.manifest import Link
-from splitcast.region.readings import ReadingBlock
+from splitcast.schema.readings import ReadingBlock
+from splitcast.schema.time_grid import DAY_S
 
 # Bounds the memory and time of a request. A larger site's level is estimated from a sample.
 MAX_SAMPLE_DETECTORS = 100

@@ -12,15 +12,15 @@ from typing import IO, cast
 from msgspec.structs import replace
 
 from splitcast.errors import InputError
-from splitcast.ingest.detector_index import DetectorIndex
-from splitcast.ingest.overlap import count_overlaps
 from splitcast.ingest.parser import ReadingsParser
-from splitcast.ingest.report import ParsedReadings
-from splitcast.ingest.sample_set import ReadContext
-from splitcast.ingest.size_limit import REMEDY
-from splitcast.ingest.source import SourceDescription
-from splitcast.region.manifest import Quantity
-from splitcast.region.readings import ReadingBlock
+from splitcast.ingest.samples.detector_index import DetectorIndex
+from splitcast.ingest.samples.overlap import count_overlaps
+from splitcast.ingest.samples.report import ParsedReadings
+from splitcast.ingest.samples.sample_set import ReadContext
+from splitcast.ingest.samples.size_limit import REMEDY
+from splitcast.ingest.samples.source import SourceDescription
+from splitcast.schema.quantities import Quantity
+from splitcast.schema.readings import ReadingBlock
 
 logger = logging.getLogger(__name__)
 

@@ -14,23 +14,23 @@ import numpy as np
 from msgspec import structs
 
 from splitcast.errors import InputError
-from splitcast.ingest import aggregation, periods, validation
-from splitcast.ingest.csv_format import read_csv
-from splitcast.ingest.detector_index import DetectorIndex
-from splitcast.ingest.doubts import check_doubt
-from splitcast.ingest.gaps import encode_keys
-from splitcast.ingest.json_format import read_json
-from splitcast.ingest.report import ParsedReadings
-from splitcast.ingest.sample_set import ReadContext, SampleSet
-from splitcast.ingest.samples import REJECTED, Samples
-from splitcast.ingest.source import SourceDescription, format_option
-from splitcast.ingest.spool import Spool, SpooledBlocks
-from splitcast.region.manifest import UNSPECIFIED_UNIT, Quantity
-from splitcast.region.readings import ReadingParts, sum_parts
-from splitcast.region.site_configuration import SiteConfiguration
+from splitcast.ingest.formats.csv_format import read_csv
+from splitcast.ingest.formats.json_format import read_json
+from splitcast.ingest.samples import aggregation, periods, validation
+from splitcast.ingest.samples.detector_index import DetectorIndex
+from splitcast.ingest.samples.doubts import check_doubt
+from splitcast.ingest.samples.gaps import encode_keys
+from splitcast.ingest.samples.report import ParsedReadings
+from splitcast.ingest.samples.sample_set import ReadContext, SampleSet
+from splitcast.ingest.samples.samples import REJECTED, Samples
+from splitcast.ingest.samples.source import SourceDescription, format_option
+from splitcast.ingest.samples.spool import Spool, SpooledBlocks
+from splitcast.schema.quantities import UNSPECIFIED_UNIT, Quantity
+from splitcast.schema.readings import ReadingParts, sum_parts
+from splitcast.settings.site_configuration import SiteConfiguration
 
 if TYPE_CHECKING:
-    from splitcast.ingest.datex_site_table import SiteTable
+    from splitcast.ingest.formats.datex_site_table import SiteTable
 
 HEAD_SIZE = 8192
 SITE_TABLE_PATTERN = re.compile(
@@ -62,7 +62,7 @@ class ReadingsParser:
         head = _peek_head(stream)
         if not head.startswith(b"<") or not SITE_TABLE_PATTERN.search(head):
             return False
-        from splitcast.ingest.datex_site_table import read_site_table
+        from splitcast.ingest.formats.datex_site_table import read_site_table
 
         table, has_measurements = read_site_table(stream, replace(self._context, source=source))
         self._site_table |= table
@@ -75,11 +75,11 @@ class ReadingsParser:
         if is_json or head.startswith((b"{", b"[{")):
             sample_set = read_json(stream, context)
         elif source.lower().endswith((".npz", ".npz.gz")):
-            from splitcast.ingest.npz_format import read_npz
+            from splitcast.ingest.formats.npz_format import read_npz
 
             sample_set = read_npz(stream, context)
         elif head.startswith(b"<"):
-            from splitcast.ingest.xml_formats import read_xml
+            from splitcast.ingest.formats.xml_formats import read_xml
 
             sample_set = read_xml(stream, context, self._site_table)
         elif head.startswith(WORKBOOK_SIGNATURES):
@@ -88,7 +88,7 @@ class ReadingsParser:
                     f"{source} is a workbook or a ZIP archive; save it as CSV, or use "
                     "`splitcast site import`"
                 )
-            from splitcast.ingest.workbook_format import read_workbook
+            from splitcast.ingest.formats.workbook_format import read_workbook
 
             sample_set = read_workbook(stream, context)
         else:

@@ -11,14 +11,14 @@ import msgspec
 
 from splitcast.errors import InputError
 from splitcast.ingest.parser import create_site_parser
-from splitcast.ingest.report import ParsedReadings
-from splitcast.ingest.source import (
+from splitcast.ingest.samples.report import ParsedReadings
+from splitcast.ingest.samples.source import (
     SourceDescription,
     create_description,
     read_saved_descriptions,
     select_description,
 )
-from splitcast.region.site_configuration import SiteConfiguration
+from splitcast.settings.site_configuration import SiteConfiguration
 
 SOURCE = "the request body"
 # Short CSV rows are padded, so the body size alone does not bound memory.

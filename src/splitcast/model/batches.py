@@ -9,8 +9,6 @@ from dataclasses import dataclass
 import numpy as np
 import xxhash
 
-from splitcast.history.arrays import Booleans, Floats, Integers
-from splitcast.history.time_grid import HOUR_S
 from splitcast.model.config import ModelConfig
 from splitcast.model.correlations import get_detector_signals
 from splitcast.model.disclosure import Pooling
@@ -26,7 +24,9 @@ from splitcast.protocol.batch_schedule import (
     get_quantity_index,
 )
 from splitcast.protocol.messages import BATCH_SIZE
-from splitcast.region.manifest import Quantity
+from splitcast.schema.arrays import Booleans, Floats, Integers
+from splitcast.schema.quantities import Quantity
+from splitcast.schema.time_grid import HOUR_S
 
 PREPARED_SAMPLE_COUNT = 800  # rows times detectors; more no longer fit the processor's cache
 OUTAGE_RANGE_S = (1200, 12 * HOUR_S)

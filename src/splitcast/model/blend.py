@@ -4,12 +4,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats
 from splitcast.history.history import History
-from splitcast.history.time_grid import DAY_S
 from splitcast.model.network import INTERVAL_TAIL
 from splitcast.model.window import WEEK_LAG, find_copied_labels
-from splitcast.region.manifest import Quantity
+from splitcast.schema.arrays import Booleans, Floats
+from splitcast.schema.quantities import Quantity
+from splitcast.schema.time_grid import DAY_S
 
 ONLINE_SHARES = np.linspace(0, 1, 11, dtype=np.float32)
 MEMORY_S = 5 * DAY_S

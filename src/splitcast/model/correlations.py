@@ -11,9 +11,9 @@ import math
 
 import numpy as np
 
-from splitcast.history.arrays import Floats
 from splitcast.model.features import FEATURES, Inputs, compute_relative_changes
 from splitcast.model.network import LIVE_CHANNEL_COUNT, Pairs
+from splitcast.schema.arrays import Floats
 
 KIND_COUNT = 3
 MEMORY_ROW_COUNT = 8000

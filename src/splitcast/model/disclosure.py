@@ -9,9 +9,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats
 from splitcast.model.config import ModelConfig
 from splitcast.model.features import Inputs
+from splitcast.schema.arrays import Booleans, Floats
 
 
 class Pooling(NamedTuple):

@@ -10,9 +10,7 @@ from itertools import accumulate
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats
 from splitcast.history.congestion import CONGESTED_RATIO
-from splitcast.history.time_grid import LABEL_S, SATURDAY, SUNDAY
 from splitcast.model.window import (
     COLUMN_COUNT,
     FUTURE_HORIZONS,
@@ -23,6 +21,8 @@ from splitcast.model.window import (
     Levels,
     Window,
 )
+from splitcast.schema.arrays import Booleans, Floats
+from splitcast.schema.time_grid import LABEL_S, SATURDAY, SUNDAY
 
 # The encoder reads the features before "profile_shape".
 FEATURE_WIDTHS = {

@@ -5,7 +5,6 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from splitcast.history.adjustments import Estimates, adjust_forecasts
-from splitcast.history.arrays import Booleans, Floats
 from splitcast.history.baselines import round_readings
 from splitcast.history.congestion import CONGESTED_RATIO, estimate_congestion
 from splitcast.history.history import History
@@ -14,7 +13,8 @@ from splitcast.model.live_inputs import LiveInputCache, LiveInputs
 from splitcast.model.quantity_forecaster import CACHED_FORECAST_COUNT, QuantityForecaster
 from splitcast.model.shared_shift import is_shift_shared
 from splitcast.model.split_network import arrange_slots
-from splitcast.region.manifest import Quantity
+from splitcast.schema.arrays import Booleans, Floats
+from splitcast.schema.quantities import Quantity
 
 
 @dataclass(frozen=True, slots=True, eq=False)

@@ -4,7 +4,6 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats
 from splitcast.history.congestion import CONGESTED_RATIO
 from splitcast.history.history import History
 from splitcast.model.disclosure import Pooling
@@ -12,7 +11,8 @@ from splitcast.model.features import compute_interval_factors
 from splitcast.model.network import MemberInputs
 from splitcast.model.samples import SampleReader
 from splitcast.model.split_network import SplitNetwork
-from splitcast.region.manifest import Quantity
+from splitcast.schema.arrays import Booleans, Floats
+from splitcast.schema.quantities import Quantity
 
 
 @dataclass(frozen=True, slots=True, eq=False)

@@ -21,8 +21,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats
-from splitcast.model.autodiff import get_value, scale_gradient
+from splitcast.model.compiler.autodiff import get_value, scale_gradient
 from splitcast.model.features import (
     BASIS_COUNT,
     DAY_FEATURE_COUNT,
@@ -34,6 +33,7 @@ from splitcast.model.features import (
     Inputs,
     compress_values,
 )
+from splitcast.schema.arrays import Booleans, Floats
 
 Weights = Mapping[str, Floats]
 

@@ -1,14 +1,14 @@
 """The trained encoder, and the gradients of its weights from those that neighbors return."""
 
-from splitcast.history.arrays import Floats
 from splitcast.model import network
-from splitcast.model.autodiff import Tape, compute_gradients
 from splitcast.model.batches import Batch
+from splitcast.model.compiler.autodiff import Tape, compute_gradients
+from splitcast.model.compiler.executor import CompiledFunction, Workspace
+from splitcast.model.compiler.trace import Trace
 from splitcast.model.parameters import Tensors
-from splitcast.model.replay import Replay, Workspace
 from splitcast.model.split_network import SplitNetwork, unpack_live_channels
-from splitcast.model.trace import Trace
-from splitcast.region.manifest import Quantity
+from splitcast.schema.arrays import Floats
+from splitcast.schema.quantities import Quantity
 
 
 class OnlineEncoder:
@@ -24,8 +24,8 @@ class OnlineEncoder:
         self._network, self._quantity = split_network, quantity
         self._weights = {x: weights[x] for x in weights if x.startswith("encoder.")}
         self._gradients = gradients
-        self._forward_pass = Replay(self._encode_features, workspace)
-        self._backward_pass = Replay(self._backpropagate_embeddings, workspace)
+        self._forward_pass = CompiledFunction(self._encode_features, workspace)
+        self._backward_pass = CompiledFunction(self._backpropagate_embeddings, workspace)
 
     def compute_embeddings(self, batch: Batch) -> Floats:
         return self._forward_pass.run(batch.features, *batch.pooling)[0]

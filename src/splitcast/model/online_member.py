@@ -2,15 +2,15 @@
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats
 from splitcast.model import network
-from splitcast.model.autodiff import Tape, compute_gradients, get_value
 from splitcast.model.batches import Batch
+from splitcast.model.compiler.autodiff import Tape, compute_gradients, get_value
+from splitcast.model.compiler.executor import CompiledFunction, Workspace
+from splitcast.model.compiler.trace import Trace
 from splitcast.model.network import LIVE_CHANNEL_COUNT, Attention, MemberInputs, Pairs, Slots
 from splitcast.model.parameters import Tensors
-from splitcast.model.replay import Replay, Workspace
 from splitcast.model.split_network import arrange_slots, pack_live_channels
-from splitcast.model.trace import Trace
+from splitcast.schema.arrays import Booleans, Floats
 
 # Attention does not depend on the batch, and costs as much as the rest. So this many updates share
 # one forward and one backward pass of it.
@@ -36,7 +36,7 @@ class OnlineMember:
         self._scores, self._score_gradients = (
             [np.zeros(shape, np.float32) for shape in shapes] for _ in range(2)
         )
-        self._replay = Replay(self._backpropagate_batch, workspace)
+        self._training_pass = CompiledFunction(self._backpropagate_batch, workspace)
         self.reset_attention(pairs)
 
     def reset_attention(self, pairs: Pairs) -> None:
@@ -60,7 +60,7 @@ class OnlineMember:
             self._batch_count = 0
         attention, attention_weights = self._attention
 
-        error_sum, embedding_gradient, slots = self._replay.run(
+        error_sum, embedding_gradient, slots = self._training_pass.run(
             embeddings,
             mask,
             batch.uses_neighbors,

@@ -5,8 +5,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from splitcast.history.arrays import Floats
 from splitcast.model.config import ModelConfig
+from splitcast.schema.arrays import Floats
 
 MOMENTUM_DECAY = 0.9
 VARIANCE_DECAY = 0.99

@@ -10,9 +10,9 @@ from pathlib import Path
 import numpy as np
 
 from splitcast.errors import InputError
-from splitcast.history.arrays import Floats
 from splitcast.model.network import LAYER_COUNTS, get_shapes
 from splitcast.release import read_package_file
+from splitcast.schema.arrays import Floats
 
 Tensors = dict[str, Floats]
 

@@ -4,14 +4,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import Floats
 from splitcast.model import network
 from splitcast.model.blend import BlendWeights, MemberForecasts
 from splitcast.model.live_inputs import LiveInputs
 from splitcast.model.network import Pairs, Slots, Weights
 from splitcast.model.parameters import select_member
 from splitcast.model.split_network import SplitNetwork
-from splitcast.region.manifest import Quantity
+from splitcast.schema.arrays import Floats
+from splitcast.schema.quantities import Quantity
 
 MAX_ROUNDED_COUNT = 10  # vehicles per label
 CACHED_FORECAST_COUNT = 2  # with and without neighbors

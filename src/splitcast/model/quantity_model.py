@@ -4,10 +4,10 @@ import msgspec
 import numpy as np
 
 from splitcast.errors import StorageError
-from splitcast.history.arrays import Booleans, Floats
 from splitcast.history.history import History
 from splitcast.model.batches import Batch
 from splitcast.model.blend import Blend
+from splitcast.model.compiler.executor import Workspace
 from splitcast.model.config import ModelConfig
 from splitcast.model.correlations import CorrelationMeter, build_pairs
 from splitcast.model.online_encoder import OnlineEncoder
@@ -15,11 +15,11 @@ from splitcast.model.online_member import OnlineMember
 from splitcast.model.optimizer import Optimizer
 from splitcast.model.parameters import select_member
 from splitcast.model.quantity_forecaster import QuantityForecaster
-from splitcast.model.replay import Workspace
 from splitcast.model.split_network import SplitNetwork
 from splitcast.model.trainable import STATE_VERSION, Description, TrainableWeights
 from splitcast.model.update_budget import UpdateBudget
-from splitcast.region.manifest import Quantity
+from splitcast.schema.arrays import Booleans, Floats
+from splitcast.schema.quantities import Quantity
 
 MEMBER, ENCODER = range(2)  # update budgets
 REPLACED_STATE_VERSIONS = (3, 4)  # of networks that share no tensor with this one

@@ -10,8 +10,8 @@ from itertools import islice
 import numpy as np
 import xxhash
 
-from splitcast.history.arrays import Floats
 from splitcast.region.manifest import Link
+from splitcast.schema.arrays import Floats
 
 NEAREST_DETECTOR_COUNT = 24
 DIRECTIONS = ((True, False), (False, True), (True, True))  # (downstream, upstream)

@@ -4,11 +4,9 @@ from dataclasses import replace
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, Integers, average_present
 from splitcast.history.baselines import read_rounded_means
 from splitcast.history.congestion import compute_free_flow_speeds
 from splitcast.history.history import History
-from splitcast.history.time_grid import HOUR_S
 from splitcast.model.features import Inputs, build_inputs, mark_readings
 from splitcast.model.site_layout import SiteLayout
 from splitcast.model.window import (
@@ -17,7 +15,9 @@ from splitcast.model.window import (
     Levels,
     read_window,
 )
-from splitcast.region.manifest import Quantity
+from splitcast.schema.arrays import Booleans, Floats, Integers, average_present
+from splitcast.schema.quantities import Quantity
+from splitcast.schema.time_grid import HOUR_S
 
 MIN_EXACT_COLUMNS = 12  # of a Window's days: 3 hours of readings, or 7 at hourly intervals
 _HOUR_SAMPLE_AGES_S = np.array([HOUR_S // 6, HOUR_S * 2 // 3])

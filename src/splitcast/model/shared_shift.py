@@ -6,9 +6,9 @@ shift therefore moves the sent and the received channels alike, whatever each ch
 
 import numpy as np
 
-from splitcast.history.arrays import Floats
 from splitcast.model.network import CHANNEL_COUNT, LIVE_CHANNEL_COUNT
 from splitcast.model.site_layout import SLOT_COUNT
+from splitcast.schema.arrays import Floats
 
 MIN_SENT_NORM = 0.3  # of the mean live channels; a normal day stays below it
 MIN_PROJECTION = 2 / 3  # of a neighbor's mean live channels on the site's own

@@ -8,7 +8,6 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from splitcast.history.arrays import Floats
 from splitcast.model.network import CHANNEL_COUNT
 from splitcast.model.road_graph import (
     build_adjacency,
@@ -20,6 +19,7 @@ from splitcast.model.road_graph import (
 )
 from splitcast.protocol.messages import EMBEDDING_SIZE, LIVE_ROW_COUNT
 from splitcast.region.manifest import Link, Manifest
+from splitcast.schema.arrays import Floats
 
 SLOT_COUNT = (EMBEDDING_SIZE - LIVE_ROW_COUNT) // CHANNEL_COUNT  # per neighbor
 MAX_BLOCK_SIZE = 128

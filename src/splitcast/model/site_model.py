@@ -5,19 +5,19 @@ from dataclasses import replace
 import numpy as np
 import xxhash
 
-from splitcast.history.arrays import Booleans, Floats
 from splitcast.history.history import History
 from splitcast.model.batches import BatchCache
+from splitcast.model.compiler.executor import Workspace
 from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import Forecaster, Prediction
 from splitcast.model.live_inputs import LiveInputCache
 from splitcast.model.parameters import select_member
 from splitcast.model.quantity_model import EncodedBatch, QuantityModel, TrainResult
-from splitcast.model.replay import Workspace
 from splitcast.model.split_network import SplitNetwork
 from splitcast.model.trainable import TrainableWeights
 from splitcast.protocol.batch_schedule import CYCLE_LENGTH, get_cycle_count
 from splitcast.region.manifest import Manifest
+from splitcast.schema.arrays import Booleans, Floats
 
 __all__ = ["EncodedBatch", "SiteModel", "TrainResult"]
 

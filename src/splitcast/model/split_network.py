@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats
 from splitcast.model import network
 from splitcast.model.config import ModelConfig
 from splitcast.model.correlations import build_pairs, create_sums
@@ -13,7 +12,9 @@ from splitcast.model.parameters import load_pretrained_weights, select_member
 from splitcast.model.site_layout import SLOT_COUNT, SiteLayout
 from splitcast.model.window import ReadingSource
 from splitcast.protocol.messages import EMBEDDING_SIZE
-from splitcast.region.manifest import Manifest, Quantity
+from splitcast.region.manifest import Manifest
+from splitcast.schema.arrays import Booleans, Floats
+from splitcast.schema.quantities import Quantity
 
 MAX_VALID_CHANNEL = 1.02 * CHANNEL_LIMIT  # allows for quantization
 _LEVEL_OFFSET = np.float32(0.08)  # in levels, so that only a withheld channel is zero

@@ -7,10 +7,10 @@ import numpy as np
 import xxhash
 
 from splitcast.errors import StorageError
-from splitcast.history.arrays import Floats
 from splitcast.model.network import HEAD_COUNT
 from splitcast.model.parameters import ParameterLayout, Tensors
 from splitcast.model.split_network import SplitNetwork
+from splitcast.schema.arrays import Floats
 
 STATE_VERSION = 5
 ATTENTION_RANK = 8

@@ -9,8 +9,8 @@ overfits. For a feed it grows further, so that the model follows changes in the 
 
 from collections.abc import Sequence
 
-from splitcast.history.time_grid import DAY_S
 from splitcast.model.config import ModelConfig
+from splitcast.schema.time_grid import DAY_S
 
 OBSERVED_LAG_DAYS = 0.1  # observed_days counts a feed's readings up to this much later
 

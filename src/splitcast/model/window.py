@@ -9,9 +9,9 @@ from typing import NamedTuple, Protocol
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, Integers
-from splitcast.history.time_grid import DAY_S, HOUR_S, TimeGrid
-from splitcast.region.manifest import Quantity
+from splitcast.schema.arrays import Booleans, Floats, Integers
+from splitcast.schema.quantities import Quantity
+from splitcast.schema.time_grid import DAY_S, HOUR_S, TimeGrid
 
 NEAR_COUNT = 8  # bins
 HOUR_AGES_S = (HOUR_S * np.array([0, 1, 2, 3, 4.5, 6, 8, 11, 15, 20])).astype(np.int64)

@@ -8,7 +8,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitcast.protocol.messages import BATCH_SIZE
-from splitcast.region.manifest import HORIZONS_MIN, RegionParameters
+from splitcast.schema.quantities import HORIZONS_MIN
+from splitcast.schema.region_parameters import RegionParameters
 
 # Each row draws one of these window lengths, capped at history_days. Short ones favor recent data.
 WINDOW_DAYS = (2, 7, 28, 28, 366, 366, 366, 366)

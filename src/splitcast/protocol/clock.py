@@ -15,7 +15,6 @@ import math
 import string
 
 import xxhash
-from msgspec import Struct
 
 from splitcast.protocol.messages import Frame
 
@@ -29,11 +28,6 @@ RATE_WINDOW_S = 15.0
 # The running maximum of the skew decays at this rate, so that slow drift does not accumulate in it.
 SKEW_DECAY_RATE = 0.001
 ROUNDING_S = 1e-5  # added to a deadline, so that the step has changed at it
-
-
-class Instant(Struct, frozen=True, gc=False):
-    monotonic: float  # seconds, from a clock that counts suspend
-    wall: float  # Unix seconds
 
 
 class RegionClock:

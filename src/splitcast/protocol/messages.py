@@ -13,7 +13,7 @@ import xxhash
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
-from splitcast.region.manifest import RegionParameters
+from splitcast.schema.region_parameters import RegionParameters
 
 WIRE_VERSION = 5
 BATCH_SIZE = 2

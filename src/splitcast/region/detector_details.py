@@ -6,7 +6,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from splitcast.region.documents import get_document_directory
-from splitcast.region.files import read_toml, write_toml
+from splitcast.system.files import read_toml, write_toml
 
 DETAILS_VERSION = 1
 DETAILS_FILE = "detectors.toml"

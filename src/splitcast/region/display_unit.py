@@ -4,7 +4,8 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from splitcast.region.manifest import UNSPECIFIED_UNIT, RegionParameters
+from splitcast.schema.quantities import UNSPECIFIED_UNIT
+from splitcast.schema.region_parameters import RegionParameters
 
 
 class DisplayUnit(Struct, frozen=True):

@@ -1,53 +1,20 @@
 """The public manifest: protocol parameters, sites and the detector road graph."""
 
 import hashlib
-from typing import Annotated, Literal
+from typing import Annotated
 
 from msgspec import Meta, Struct, json
-from msgspec.structs import force_setattr, replace
+from msgspec.structs import replace
+
+from splitcast.schema.quantities import (
+    UNITS,
+    UNSPECIFIED_UNIT,
+)
+from splitcast.schema.region_parameters import RegionParameters
 
 MANIFEST_VERSION = 1
-HORIZONS_MIN = (15, 30, 60)
 
-Quantity = Literal["flow", "speed", "occupancy"]
 Revision = Annotated[int, Meta(ge=0, lt=2**32)]
-
-UNSPECIFIED_UNIT = "unspecified"  # whatever unit the readings have
-# The first unit of a quantity is its default.
-UNITS: dict[Quantity, tuple[str, ...]] = {
-    "flow": ("vehicles/interval",),
-    "speed": ("km/h", "mph", "m/s", UNSPECIFIED_UNIT),
-    "occupancy": ("fraction", "percent", UNSPECIFIED_UNIT),
-}
-DECIMAL_COUNTS: dict[Quantity, int] = {"flow": 2, "speed": 2, "occupancy": 4}  # in the API
-
-
-class RegionParameters(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    region_id: str
-    seed: int
-    created_at: int  # Unix seconds; region time 0
-    interval_s: int = 60
-    time_zone: str = "UTC"
-    holidays: tuple[str, ...] = ()  # ISO dates in time_zone
-    target: Quantity = "flow"
-    unit: str = ""  # of the target, as stored and served; "" selects its default
-    # Of the stored speeds, unless they are the target. Release 0.4.0 recorded none.
-    speed_unit: Literal["km/h", "mph", "m/s", "unspecified"] = "unspecified"
-    replay: bool = False
-    synthetic: bool = False  # generated topology and readings
-    step_period_s: float = 0.5
-    history_days: int = 28  # training window
-
-    def __post_init__(self) -> None:
-        force_setattr(self, "unit", self.unit or UNITS[self.target][0])
-
-    def get_speed_unit(self) -> str:
-        return self.unit if self.target == "speed" else self.speed_unit
-
-
-def get_default_history_days(interval_s: int) -> int:
-    """A longer window lowers the error, but minute readings fit a site's memory for 28 days."""
-    return 56 if interval_s >= 300 else 28
 
 
 class SiteEntry(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -8,8 +8,10 @@ from pathlib import Path
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 from splitcast.errors import InputError
-from splitcast.region.files import read_toml, write_toml
-from splitcast.region.manifest import MANIFEST_VERSION, UNITS, Manifest, RegionParameters, SiteEntry
+from splitcast.region.manifest import MANIFEST_VERSION, Manifest, SiteEntry
+from splitcast.schema.quantities import UNITS
+from splitcast.schema.region_parameters import RegionParameters
+from splitcast.system.files import read_toml, write_toml
 
 MANIFEST_FILE = "region.toml"
 INTERVALS_S = (10, 15, 20, 30, 60, 100, 120, 150, 180, 300, 450, 600, 900, 1800, 3600)

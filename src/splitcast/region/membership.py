@@ -10,11 +10,11 @@ from msgspec.structs import astuple, replace
 from splitcast.errors import InputError
 from splitcast.region.certificates import validate_certificate
 from splitcast.region.detector_ids import build_aliases
-from splitcast.region.files import read_toml
+from splitcast.region.fingerprints import compute_fingerprint
 from splitcast.region.manifest import Link, Manifest, SiteEntry
-from splitcast.region.site_configuration import compute_fingerprint
 from splitcast.region.topology import group_neighbors
 from splitcast.region.topology_files import Coordinates
+from splitcast.system.files import read_toml
 
 CARD_VERSION = 1
 CARD_FILE = "card.toml"

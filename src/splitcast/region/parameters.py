@@ -8,13 +8,9 @@ from typing import Any
 from msgspec.structs import asdict, replace
 
 from splitcast.errors import InputError
-from splitcast.region.manifest import (
-    UNITS,
-    UNSPECIFIED_UNIT,
-    RegionParameters,
-    get_default_history_days,
-)
 from splitcast.region.manifest_file import validate_parameters
+from splitcast.schema.quantities import UNITS, UNSPECIFIED_UNIT
+from splitcast.schema.region_parameters import RegionParameters, get_default_history_days
 
 FIRST_HOLIDAY_YEAR = 2000  # recorded readings may be replayed
 HOLIDAY_YEARS_AHEAD = 20

@@ -114,15 +114,6 @@ def unescape_formula(text: str) -> str:
     return re.sub(f"{CELL_START}'{FORMULA_START}", "", text)
 
 
-def decode_text(content: bytes, source: str) -> str:
-    try:
-        return content.decode("utf-8-sig")
-    except UnicodeDecodeError as error:
-        raise InputError(
-            f"{source} is not UTF-8 (invalid byte at offset {error.start}); save it as UTF-8"
-        ) from error
-
-
 def clean_labels(cells: Iterable[str]) -> tuple[str, ...]:
     """Strip each label, and join the lines of a wrapped one."""
     return tuple(" ".join(map(str.strip, cell.strip().splitlines())) for cell in cells)

@@ -9,8 +9,9 @@ from msgspec.structs import replace
 
 from splitcast.errors import InputError
 from splitcast.region.detector_details import DetectorDetails
-from splitcast.region.manifest import Link, Manifest, RegionParameters, SiteEntry
+from splitcast.region.manifest import Link, Manifest, SiteEntry
 from splitcast.region.topology_files import Coordinates, read_detectors, read_links, read_site_links
+from splitcast.schema.region_parameters import RegionParameters
 
 
 @dataclass(frozen=True)

@@ -14,7 +14,6 @@ from splitcast.region.manifest import Link
 from splitcast.region.table import (
     AMBIGUOUS_NUMBER_PATTERN,
     MISSING_TEXTS,
-    decode_text,
     find_decimal_marks,
     iterate_header_candidates,
     normalize_column_name,
@@ -22,6 +21,7 @@ from splitcast.region.table import (
     parse_table,
     unescape_formula,
 )
+from splitcast.system.files import decode_text
 
 DEFAULT_DISTANCE_M = 1000.0
 MAX_DISTANCE_M = 1e7

@@ -8,7 +8,8 @@ from splitcast.replication.configuration import Position
 from splitcast.replication.health import Health
 from splitcast.replication.leases import LeaseHolder
 from splitcast.replication.log import Base, Log
-from splitcast.replication.messages import Acknowledgment, Append, Fault, Standing
+from splitcast.replication.messages import Acknowledgment, Append, Standing
+from splitcast.schema.replication_status import Fault
 
 MAX_LOG_BYTES = 48 << 20  # in memory; reached only while the disk or the worker fails
 

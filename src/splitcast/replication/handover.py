@@ -11,8 +11,9 @@ import math
 from splitcast.replication.health import ISOLATION_TIMEOUT_S, Health
 from splitcast.replication.leader import Leader
 from splitcast.replication.log import Log
-from splitcast.replication.messages import Entry, Fault, Handover
+from splitcast.replication.messages import Entry, Handover
 from splitcast.replication.timing import Timing
+from splitcast.schema.replication_status import Fault
 
 MAX_CLOCK_DIFFERENCE_S = 10.0  # between wall clocks that agree
 SLOW_LINK_TIMEOUT_S = 10.0  # for the entries that the successor lacks

@@ -3,8 +3,8 @@
 import math
 from collections import deque
 
-from splitcast.replication.messages import Fault
 from splitcast.replication.timing import Timing
+from splitcast.schema.replication_status import Fault
 
 SLOW_WRITE_S = 0.5
 # A worker that waits for a CPU gets this long, since its successor's machine may be as busy.

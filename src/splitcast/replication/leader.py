@@ -10,14 +10,13 @@ from splitcast.replication.access import AccessGrantor
 from splitcast.replication.configuration import Change, Position
 from splitcast.replication.election import get_majority_value
 from splitcast.replication.health import CommitDelays
-from splitcast.replication.leases import LeaseGrantor, Publication
+from splitcast.replication.leases import LeasedForecast, LeaseGrantor
 from splitcast.replication.log import Log
 from splitcast.replication.messages import (
     STORAGE_FAULTS,
     Acknowledgment,
     Append,
     Entry,
-    Fault,
     Group,
     MemberChange,
     Outbox,
@@ -27,6 +26,7 @@ from splitcast.replication.messages import (
     Step,
 )
 from splitcast.replication.timing import Timing
+from splitcast.schema.replication_status import Fault
 
 MAX_BATCH_BYTES = 1 << 20
 MAX_COMMAND_BYTES = 16 << 20
@@ -110,7 +110,7 @@ class Leader:
         self._proposal_times: dict[int, float] = {}
         self._write_test = 0, -math.inf  # the index of an empty entry, and when it was appended
         self._admission_times: dict[tuple[str, Position], float] = {}  # when each was first seen
-        self._renewal: tuple[Publication, float] | None = None  # with the time of its arrival
+        self._renewal: tuple[LeasedForecast, float] | None = None  # with the time of its arrival
 
     @property
     def has_committed(self) -> bool:
@@ -128,7 +128,7 @@ class Leader:
             self._awaited_indexes.append(self._log.last_index)
         return self._log.last_index
 
-    def publish_forecast(self, publication: Publication, now: float) -> None:
+    def publish_forecast(self, publication: LeasedForecast, now: float) -> None:
         """A renewal within a step is not in the log, so a leader that is cut off serves none."""
         self._renewal = None
         if self.leases.active and self.leases.active.step == publication.step:
@@ -244,7 +244,7 @@ class Leader:
         if self.is_ready:
             self.access.advance_state(self._log.configuration, now)
         if self.is_ready and (step := self._inherited_step):
-            self.leases.publish(Publication(step.number, step.forecast, input_expiry=-math.inf))
+            self.leases.publish(LeasedForecast(step.number, step.forecast, input_expiry=-math.inf))
             self._inherited_step = None
         if self._renewal and self._get_promise_time(math.inf) > self._renewal[1]:
             self.leases.publish(self._renewal[0])

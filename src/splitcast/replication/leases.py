@@ -16,14 +16,14 @@ from splitcast.replication.messages import Acknowledgment, LeaseGrant
 from splitcast.replication.timing import Timing
 
 
-class Publication(NamedTuple):
+class LeasedForecast(NamedTuple):
     step: int
     forecast: bytes
     input_expiry: float  # local time from which only the local-only fallback is valid (P4)
 
 
 class ReadLease(NamedTuple):
-    publication: Publication
+    publication: LeasedForecast
     expiry: float
 
 
@@ -58,7 +58,7 @@ class LeaseHolder:
             and (self.lease is None or expiry > self.lease.expiry)
         ):
             input_expiry = grant.requested_at + grant.input_validity_s
-            self.lease = ReadLease(Publication(grant.step, self._forecast, input_expiry), expiry)
+            self.lease = ReadLease(LeasedForecast(grant.step, self._forecast, input_expiry), expiry)
 
 
 class LeaseGrantor:
@@ -67,15 +67,15 @@ class LeaseGrantor:
     def __init__(self, timing: Timing) -> None:
         self._timing = timing
         self.generation = 0
-        self.active: Publication | None = None
+        self.active: LeasedForecast | None = None
         self._version = 0
-        self._pending: Publication | None = None
+        self._pending: LeasedForecast | None = None
         self._grants: dict[int, _Grant] = {}
         self._late_holders: set[int] = set()
         self._revoked_at: float | None = None  # None outside the revoke phase
         self._resume_time = math.inf
 
-    def inherit_leases(self, publication: Publication | None, expiry: float) -> None:
+    def inherit_leases(self, publication: LeasedForecast | None, expiry: float) -> None:
         """A predecessor's leases on `publication` cannot be revoked, and last until `expiry`."""
         self.active, self._version = publication, 1
         self._grants[0], self._late_holders = _Grant(expiry, 0, 0), {0}
@@ -84,7 +84,7 @@ class LeaseGrantor:
         if self._revoked_at is None:
             self._pending = None
 
-    def publish(self, publication: Publication) -> None:
+    def publish(self, publication: LeasedForecast) -> None:
         """The step of `publication` must be committed, and no lower than any earlier one."""
         self._pending = publication
 

@@ -4,23 +4,14 @@ A time in a message is a reading of one replica's monotonic clock. Other replica
 """
 
 from enum import IntEnum
-from typing import Literal
 
 from msgspec import Struct
 
 from splitcast.replication.configuration import Change, Configuration, Position
+from splitcast.schema.replication_status import Fault
 
 ENTRY_OVERHEAD_BYTES = 200
 
-Fault = Literal[
-    "disk_failed",
-    "no_neighbors",
-    "slow_disk",
-    "slow_link",
-    "store_corrupt",
-    "worker_stalled",
-    "wrong_clock",
-]
 STORAGE_FAULTS: tuple[Fault, ...] = ("disk_failed", "store_corrupt")
 
 

@@ -36,7 +36,7 @@ from splitcast.replication.follower import Follower
 from splitcast.replication.handover import Succession
 from splitcast.replication.health import Health
 from splitcast.replication.leader import Leader
-from splitcast.replication.leases import Publication, ReadLease
+from splitcast.replication.leases import LeasedForecast, ReadLease
 from splitcast.replication.log import Log, VoteRecord, Write
 from splitcast.replication.messages import (
     AccessGrant,
@@ -101,7 +101,7 @@ class Node:
         self._election_timeout_s = timing.election_timeout_s
         self._write_backoff = 0, -math.inf  # its epoch and its end; see `_may_campaign`
         self._step_time = -math.inf  # at which the log's newest step was made
-        self._publication: Publication | None = None  # the last one with a valid lease
+        self._publication: LeasedForecast | None = None  # the last one with a valid lease
         self._renewal_time = -math.inf  # at which it last changed within a step
         self._lease_loss_time = self._deferral_end = -math.inf  # see `Timing.lease_loss_window_s`
         self._deferred_vote: tuple[str, VoteRequest] | None = None
@@ -148,7 +148,7 @@ class Node:
         leader.commit_delays.observe_step(index, self.log.uncommitted_byte_count, now)
         return index
 
-    def publish_forecast(self, epoch: int, publication: Publication, now: float) -> None:
+    def publish_forecast(self, epoch: int, publication: LeasedForecast, now: float) -> None:
         if (leader := self.get_trainer(now)) and leader.epoch == epoch:
             leader.publish_forecast(publication, now)
 
@@ -551,7 +551,7 @@ class Node:
         leader = Leader(self.name, log, timing, self.outbox, promise_times, step, expiry, change)
         if handover:
             step_number, forecast = handover.step, handover.forecast
-            served = None if forecast is None else Publication(step_number, forecast, -math.inf)
+            served = None if forecast is None else LeasedForecast(step_number, forecast, -math.inf)
             leader.leases.inherit_leases(served, expiry)
         self.leader, leader.step_time = leader, self._step_time
         self._succession = Succession(self.name, log, leader, self.health, timing)

@@ -9,13 +9,14 @@ from typing import cast
 import numpy as np
 import xxhash
 
-from splitcast.history.arrays import Booleans, Floats
 from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import Forecaster, LiveEncoding, Prediction
 from splitcast.model.site_model import EncodedBatch, SiteModel, TrainResult
 from splitcast.protocol.messages import BATCH_SIZE, EMBEDDING_SIZE
-from splitcast.region.manifest import HORIZONS_MIN, Manifest, SiteEntry
+from splitcast.region.manifest import Manifest, SiteEntry
+from splitcast.schema.arrays import Booleans, Floats
+from splitcast.schema.quantities import HORIZONS_MIN
 from splitcast.simulation.observed_model import ObservedModel
 
 _VALUE_TABLE = np.random.default_rng(0).standard_normal(1 << 17, np.float32)

@@ -2,8 +2,8 @@
 
 import math
 
-from splitcast.engine.forecast import Forecast
 from splitcast.protocol.messages import MessageKind
+from splitcast.schema.forecast import Forecast
 from splitcast.simulation.observed_model import ObservedModel, PredictionRecord
 from splitcast.simulation.region import PARAMETERS
 from splitcast.simulation.rollback_checks import RollbackChecker

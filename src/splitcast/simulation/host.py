@@ -7,10 +7,10 @@ import msgspec
 
 from splitcast.engine.checkpoint import Checkpoint, Provenance, SavedState
 from splitcast.errors import CorruptStoreError
-from splitcast.protocol.clock import Instant
+from splitcast.schema.instant import Instant
 from splitcast.simulation.region import START_WALL_TIME
 from splitcast.simulation.schedule import Fault, FaultKind
-from splitcast.storage.checksums import add_checksum, verify_checksum
+from splitcast.storage.common.checksums import add_checksum, verify_checksum
 
 MAX_DRIFT = 1e-4
 MAX_WALL_ERROR_S = 0.05

@@ -4,7 +4,7 @@ import math
 from collections.abc import Collection
 
 from splitcast.engine.checkpoint import Provenance
-from splitcast.region.site_configuration import DEFAULT_PEER_BUDGET
+from splitcast.settings.site_configuration import DEFAULT_PEER_BUDGET
 from splitcast.simulation.schedule import CLOCK_KINDS, FaultKind, Schedule
 from splitcast.simulation.site import SimulatedSite
 

@@ -11,13 +11,13 @@ from typing import Any, NamedTuple
 import xxhash
 from numpy.typing import NDArray
 
-from splitcast.history.arrays import Booleans, Floats, Integers
 from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import Forecaster, LiveEncoding, Prediction
 from splitcast.model.site_model import EncodedBatch, SiteModel, TrainResult
 from splitcast.protocol.batch_schedule import get_batch_origins
 from splitcast.region.manifest import Manifest
+from splitcast.schema.arrays import Booleans, Floats, Integers
 
 RECORD_LIMIT = 12
 

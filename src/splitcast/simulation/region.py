@@ -6,9 +6,10 @@ from functools import lru_cache
 
 from msgspec import structs
 
-from splitcast.region.manifest import Manifest, RegionParameters
-from splitcast.region.readings import ReadingBlock
+from splitcast.region.manifest import Manifest
 from splitcast.region.topology import Topology, build_manifest, extract_site_manifests
+from splitcast.schema.readings import ReadingBlock
+from splitcast.schema.region_parameters import RegionParameters
 from splitcast.simulation.schedule import Schedule
 from splitcast.simulation.topology import generate_topology
 from splitcast.simulation.traffic import generate_site_readings

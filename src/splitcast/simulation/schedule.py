@@ -4,7 +4,7 @@ import random
 from dataclasses import dataclass
 from enum import StrEnum, auto
 
-from splitcast.region.site_configuration import DEFAULT_PEER_BUDGET, MIN_PEER_BUDGET
+from splitcast.settings.site_configuration import DEFAULT_PEER_BUDGET, MIN_PEER_BUDGET
 
 FAULT_PHASE_S = 20.0
 SITES_PER_FAULT = 4

@@ -10,11 +10,11 @@ from msgspec.structs import replace
 
 from splitcast.engine.checkpoint import PendingStep, Provenance
 from splitcast.engine.engine import Engine, EngineOptions
-from splitcast.engine.forecast import Forecast
 from splitcast.history.history import History
-from splitcast.protocol.clock import Instant
 from splitcast.region.manifest import Manifest
-from splitcast.region.readings import ReadingBlock
+from splitcast.schema.forecast import Forecast
+from splitcast.schema.instant import Instant
+from splitcast.schema.readings import ReadingBlock
 from splitcast.simulation.digest_model import ObservedDigestModel
 from splitcast.simulation.forecast_checks import ForecastChecker
 from splitcast.simulation.host import Host

@@ -9,9 +9,9 @@ from typing import NamedTuple
 import numpy as np
 
 from splitcast.engine.checkpoint import Checkpoint, PendingStep, unpack_arrays
-from splitcast.history.arrays import Floats, Integers
 from splitcast.protocol.messages import Frame, Message, MessageKind
 from splitcast.protocol.quantization import dequantize_payloads
+from splitcast.schema.arrays import Floats, Integers
 from splitcast.simulation.observed_model import ObservedModel, compute_state_digest
 from splitcast.simulation.violations import Check, ViolationError
 

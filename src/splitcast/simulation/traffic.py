@@ -16,9 +16,9 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from splitcast.history.time_grid import DAY_S, HOUR_S, SATURDAY, TimeGrid
 from splitcast.region.manifest import Manifest
-from splitcast.region.readings import ReadingBlock
+from splitcast.schema.readings import ReadingBlock
+from splitcast.schema.time_grid import DAY_S, HOUR_S, SATURDAY, TimeGrid
 
 TRIP_LINK_COUNT = 4  # links that a vehicle drives, and the reach of an incident
 FREE_FLOW_SPEED_M_PER_S = 25.0

@@ -4,9 +4,9 @@ import random
 from collections.abc import Callable
 
 from splitcast.engine.engine import Engine
-from splitcast.protocol.clock import Instant
 from splitcast.protocol.messages import Frame, decode_frames
 from splitcast.protocol.outbox import SendWindow
+from splitcast.schema.instant import Instant
 from splitcast.simulation.corruption import FrameCorrupter
 from splitcast.simulation.link import SimulatedLink
 from splitcast.simulation.network import SimulatedNetwork

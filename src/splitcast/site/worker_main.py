@@ -9,39 +9,32 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple, NoReturn
+from typing import NoReturn
 
 import uvloop
 from setproctitle import setproctitle
 
 from splitcast.errors import CorruptStoreError, SplitcastError, StoreRemovedError
-from splitcast.site.channel import Channel
-from splitcast.site.logs import configure_logging
-from splitcast.site.priority import (
+from splitcast.ipc.channel import Channel
+from splitcast.ipc.interfaces import ServerInterface, WorkerArguments
+from splitcast.ipc.shared_record import SharedRecord
+from splitcast.site.replica_start import ReplicaStarter, start_worker_replica
+from splitcast.storage.common.environment import DATA_FILE
+from splitcast.system.logs import configure_logging
+from splitcast.system.priority import (
     WorkerPriority,
     end_with_parent,
     lower_own_priority,
     prioritize_step_thread,
 )
-from splitcast.site.server_interface import ServerInterface
-from splitcast.site.shared_record import SharedRecord
-from splitcast.site.threads import start_thread
-from splitcast.site.tuning import configure_process
-from splitcast.site.worker import Worker
-from splitcast.storage.environment import DATA_FILE
+from splitcast.system.threads import start_thread
+from splitcast.system.tuning import configure_process
+from splitcast.worker.worker import Worker
 
 MAX_CONCURRENT_CALLS = 32  # above what the server's queues admit, since one call can await another
 ARCHIVE_STOP_TIMEOUT_S = 1.5
 
 logger = logging.getLogger(__name__)
-
-
-class WorkerArguments(NamedTuple):
-    server_pid: int
-    priority: int  # a WorkerPriority
-    channel_descriptor: int
-    publication_descriptor: int
-    lease_descriptor: int
 
 
 def run_worker_process(arguments: WorkerArguments, directory: str) -> NoReturn:
@@ -84,15 +77,18 @@ def _read_store_ids(state_directory: Path) -> list[tuple[int, int]]:
 
 def _run_worker(channel: Channel, arguments: WorkerArguments) -> None:
     configuration = channel.call_method(ServerInterface.get_configuration)
-    records = map(SharedRecord, (arguments.publication_descriptor, arguments.lease_descriptor))
+    publication_record = SharedRecord(arguments.publication_descriptor)
+    lease_record = SharedRecord(arguments.lease_descriptor)
     store_ids = channel.call_method(ServerInterface.get_store_ids)
     if store_ids not in (None, _read_store_ids(configuration.state_directory)):
         # New, empty stores would confirm posts that a remount of the disk then hides.
         raise StoreRemovedError(configuration.state_directory)
     try:
-        worker = Worker(configuration, channel, *records)
+        worker = Worker(
+            configuration, channel, publication_record, lease_record, start_worker_replica
+        )
     except CorruptStoreError as error:
-        channel.call_method(ServerInterface.discard_corrupt_store, error)
+        channel.call_method(ReplicaStarter.discard_corrupt_store, error)
         return  # the server starts another worker
     store_ids = store_ids or _read_store_ids(configuration.state_directory)
     channel.call_method(ServerInterface.set_store_ids, store_ids)

@@ -3,8 +3,8 @@
 import math
 from dataclasses import dataclass, field
 
-from splitcast.engine.status import ConnectionState
 from splitcast.protocol.messages import Hello, ProtocolError
+from splitcast.schema.status import ConnectionState
 from splitcast.transport.link import Link, LinkStatistics
 from splitcast.transport.states import SOCKET_MODES, TRANSITIONS, Event, State
 

@@ -3,8 +3,8 @@
 from ssl import SSLError
 
 from splitcast.engine.hello import EpochError
-from splitcast.engine.status import ConnectionState
 from splitcast.protocol.messages import ProtocolError, VersionError
+from splitcast.schema.status import ConnectionState
 from splitcast.transport.edge import DuplicateIdentityError
 
 _STATES: dict[type[Exception], ConnectionState] = {

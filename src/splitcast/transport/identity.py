@@ -40,7 +40,7 @@ class TlsIdentity:
                 f"cannot load {identity_path} or a neighbor certificate: {error}"
             ) from error
         self.server_context.num_tickets = 0  # a resumed session would skip the certificate check
-        # No neighbor sends one. The site's own replicas do: see `site/fencing.py`.
+        # No neighbor sends one. The site's own replicas do: see `worker/fencing.py`.
         names: deque[str] = deque(maxlen=MAX_SERVER_NAME_COUNT)
         self.server_names = names
         self.server_context.sni_callback = lambda _, name, __: names.append(name) if name else None

@@ -5,7 +5,7 @@ from typing import Protocol
 from msgspec import Struct
 
 from splitcast.protocol.budget import SEGMENT_OVERHEAD
-from splitcast.protocol.clock import Instant
+from splitcast.schema.instant import Instant
 from splitcast.transport.states import SocketMode
 
 

@@ -21,7 +21,6 @@ from msgspec.structs import replace
 from splitcast.engine.engine import Engine
 from splitcast.engine.hello import accept_hello, create_hello
 from splitcast.protocol.budget import FRAME_OVERHEAD, SEGMENT_OVERHEAD, TokenBucket
-from splitcast.protocol.clock import Instant
 from splitcast.protocol.messages import (
     HELLO_SIZE,
     Frame,
@@ -31,6 +30,7 @@ from splitcast.protocol.messages import (
     encode_hello,
 )
 from splitcast.protocol.outbox import FULL_FRAME_COST, SendWindow
+from splitcast.schema.instant import Instant
 from splitcast.transport.edge import Connection, DuplicateIdentityError, Edge
 from splitcast.transport.errors import classify_error
 from splitcast.transport.flow_control import get_acknowledgment_delay, is_overdue, update_window

@@ -12,14 +12,14 @@ from operator import attrgetter
 from splitcast.engine.engine import Engine
 from splitcast.protocol.outbox import SendWindow
 from splitcast.region.manifest import SiteEntry
-from splitcast.region.site_configuration import SiteConfiguration, SiteSettings
+from splitcast.settings.site_configuration import SiteConfiguration, SiteSettings
+from splitcast.system.clocks import read_instant, read_monotonic
 from splitcast.transport.edge import Edge
 from splitcast.transport.identity import TlsIdentity
 from splitcast.transport.link import Link
 from splitcast.transport.machine import PeerMachine
 from splitcast.transport.resolver import Resolver
 from splitcast.transport.socket_link import SocketLink, check_tcp_info, configure_socket
-from splitcast.transport.system_clock import read_instant, read_monotonic
 
 ACCEPT_RETRY_DELAY_S = 0.05
 RESOURCE_ERROR_CODES = (errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM)

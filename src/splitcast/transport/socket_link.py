@@ -11,11 +11,11 @@ from contextlib import suppress
 
 from splitcast.errors import SplitcastError
 from splitcast.protocol.budget import SEGMENT_OVERHEAD, SEGMENTS_PER_FRAME
-from splitcast.protocol.clock import Instant
+from splitcast.schema.instant import Instant
+from splitcast.system.clocks import read_monotonic
 from splitcast.transport.identity import TlsIdentity
 from splitcast.transport.link import LinkStatistics
 from splitcast.transport.states import SocketMode
-from splitcast.transport.system_clock import read_monotonic
 
 READ_SIZE = 65536
 MAX_HANDSHAKE_BYTES = 16384

@@ -11,14 +11,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, average_present
 from splitcast.history.ring import NO_ROW, Ring
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause
 from splitcast.history.screening.reference import HOURS, Statistics
 from splitcast.history.screening.rules import STOPPED_EVIDENCE
 from splitcast.history.screening.shifts import LevelState
 from splitcast.history.screening.state import ScreeningState, select_state_columns
-from splitcast.history.time_grid import DAY_S
+from splitcast.schema.arrays import Booleans, Floats, average_present
+from splitcast.schema.time_grid import DAY_S
 
 MAX_MEAN_CHANGE = 0.25  # of an hour; a larger one means that its readings were replaced
 MEAN_FIELD, SPEED_FIELD = (Statistics._fields.index(name) for name in ("mean", "speed"))

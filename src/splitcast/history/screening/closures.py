@@ -6,10 +6,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, Integers, compute_quantiles, replace_nan
 from splitcast.history.ring import Ring
 from splitcast.history.screening.levels import DROP_QUANTILE
 from splitcast.region.manifest import Link
+from splitcast.schema.arrays import Booleans, Floats, Integers, compute_quantiles, replace_nan
 
 MAX_NEARBY_DETECTORS = 16
 MAX_STOP_LAG_S = 1200

@@ -12,12 +12,12 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from splitcast.history.arrays import Booleans, Floats, Integers, select_columns, sum_runs
 from splitcast.history.ring import Ring
 from splitcast.history.screening.causes import Cause, Causes
 from splitcast.history.screening.reference import HOURS, combine_adjacent_hours
-from splitcast.history.time_grid import DAY_S, HOUR_S, TimeGrid
-from splitcast.region.manifest import Quantity
+from splitcast.schema.arrays import Booleans, Floats, Integers, select_columns, sum_runs
+from splitcast.schema.quantities import Quantity
+from splitcast.schema.time_grid import DAY_S, HOUR_S, TimeGrid
 
 MIN_DAY_COUNT, MAX_DAY_COUNT = 7, 21  # after which an hour's range applies, and is frozen
 FACTORS: dict[Quantity, float] = {"flow": 1.5, "speed": 1.2, "occupancy": 4.0}

@@ -5,11 +5,11 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from splitcast.history.arrays import Floats, Integers, average_present, compute_quantiles
 from splitcast.history.ring import Ring
 from splitcast.history.screening.causes import Cause
-from splitcast.history.time_grid import DAY_S, HOUR_S
-from splitcast.region.manifest import Quantity
+from splitcast.schema.arrays import Floats, Integers, average_present, compute_quantiles
+from splitcast.schema.quantities import Quantity
+from splitcast.schema.time_grid import DAY_S, HOUR_S
 
 Factors = tuple[float, ...]
 COUNTING_PERIODS_S = (30, 60, 300, 900, 3600)  # that feeds state counts or rates for

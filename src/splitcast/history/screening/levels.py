@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, Integers, compute_quantiles
+from splitcast.schema.arrays import Booleans, Floats, Integers, compute_quantiles
 
 MIN_TYPICAL_COUNT = 2.0  # the ratio of a smaller count is mostly noise
 # Divided by the root of the expected count: 6 deviations of the step between two Poisson medians.

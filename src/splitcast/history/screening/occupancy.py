@@ -3,14 +3,6 @@
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
-from splitcast.history.arrays import (
-    Booleans,
-    Floats,
-    Integers,
-    average_present,
-    compute_quantiles,
-    sum_runs,
-)
 from splitcast.history.congestion import CONGESTED_RATIO
 from splitcast.history.ring import Ring
 from splitcast.history.screening.reference import TOLERANCES, Reference
@@ -20,7 +12,15 @@ from splitcast.history.screening.speeds import (
     MAX_SHARED_QUEUE_S,
     QUEUE_OCCUPANCY,
 )
-from splitcast.history.time_grid import DAY_S, HOUR_S
+from splitcast.schema.arrays import (
+    Booleans,
+    Floats,
+    Integers,
+    average_present,
+    compute_quantiles,
+    sum_runs,
+)
+from splitcast.schema.time_grid import DAY_S, HOUR_S
 
 MAX_ZERO_RATE = 0.3  # of a site's occupancies; above it, most of a row may be 0 by chance
 MIN_RUN_PROBABILITY = 0.01  # of a detector's routine zeros

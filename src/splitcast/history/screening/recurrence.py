@@ -6,7 +6,7 @@ lasts does not recur, because no usual hours lie between its days.
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, Integers, average_present
+from splitcast.schema.arrays import Booleans, Floats, Integers, average_present
 
 RECURRING_DAYS = 3  # of one type, in a row
 WEEK_AGES = (7, 14)

@@ -8,12 +8,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, Integers, compute_quantiles, replace_nan
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
 from splitcast.history.screening.evidence import has_unit_factor
 from splitcast.history.screening.recurrence import find_recurring_levels
-from splitcast.history.time_grid import HOUR_S
-from splitcast.region.manifest import Quantity
+from splitcast.schema.arrays import Booleans, Floats, Integers, compute_quantiles, replace_nan
+from splitcast.schema.quantities import Quantity
+from splitcast.schema.time_grid import HOUR_S
 
 HOURS = 24
 REFERENCE_DAYS = 21

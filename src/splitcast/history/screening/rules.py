@@ -7,7 +7,8 @@ A comparison with NaN is false, so a rule without a reference masks nothing.
 
 import numpy as np
 
-from splitcast.history.arrays import (
+from splitcast.history.screening.reference import Reference, Tolerances
+from splitcast.schema.arrays import (
     Booleans,
     Floats,
     Integers,
@@ -17,8 +18,7 @@ from splitcast.history.arrays import (
     replace_nan,
     sum_runs,
 )
-from splitcast.history.screening.reference import Reference, Tolerances
-from splitcast.history.time_grid import HOUR_S
+from splitcast.schema.time_grid import HOUR_S
 
 EVIDENCE_PER_NAT = 16  # evidence is a negative log probability, as an integer
 RECENT_ROWS = 2

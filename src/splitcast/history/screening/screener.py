@@ -8,13 +8,6 @@ from functools import partial
 import numpy as np
 import xxhash
 
-from splitcast.history.arrays import (
-    Booleans,
-    Floats,
-    Integers,
-    compute_quantiles,
-    fill_forward,
-)
 from splitcast.history.periods import Period, mark_periods
 from splitcast.history.ring import NO_ROW, Ring
 from splitcast.history.screening.carryover import (
@@ -57,8 +50,9 @@ from splitcast.history.screening.shifts import LevelState, ShiftFinder, ShiftInp
 from splitcast.history.screening.snapshot import Day, Snapshot
 from splitcast.history.screening.speeds import find_empty_intervals, find_speed_faults
 from splitcast.history.screening.state import ScreeningState, create_empty_state
-from splitcast.history.time_grid import DAY_S, HOUR_S, SATURDAY, TimeGrid
-from splitcast.region.manifest import Quantity
+from splitcast.schema.arrays import Booleans, Floats, Integers, compute_quantiles, fill_forward
+from splitcast.schema.quantities import Quantity
+from splitcast.schema.time_grid import DAY_S, HOUR_S, SATURDAY, TimeGrid
 
 CHECKPOINT_ROWS = 16  # a reading that is later than this is screened from the start of its day
 BLOCK_SIZE = 1 << 17  # readings that are screened at once, so that temporaries stay in the cache

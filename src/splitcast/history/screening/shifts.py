@@ -17,7 +17,6 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, compute_quantiles, fill_forward
 from splitcast.history.ring import NO_ROW, Ring
 from splitcast.history.screening.evidence import (
     Factors,
@@ -29,8 +28,9 @@ from splitcast.history.screening.evidence import (
 )
 from splitcast.history.screening.levels import Levels, is_refuted_by_small_counts, measure_levels
 from splitcast.history.screening.reference import TOLERANCES
-from splitcast.history.time_grid import DAY_S, HOUR_S
-from splitcast.region.manifest import Quantity
+from splitcast.schema.arrays import Booleans, Floats, compute_quantiles, fill_forward
+from splitcast.schema.quantities import Quantity
+from splitcast.schema.time_grid import DAY_S, HOUR_S
 
 MIN_DETECTORS = 3
 MIN_NETWORK_DETECTORS = 12  # fewer may all lie on one road that is closed or jammed

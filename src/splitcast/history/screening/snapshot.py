@@ -9,7 +9,6 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from splitcast.history.arrays import Floats, Integers, select_columns
 from splitcast.history.periods import Period, find_newest_starts
 from splitcast.history.ring import NO_ROW
 from splitcast.history.screening.carryover import MEAN_FIELD, SPEED_FIELD
@@ -18,7 +17,8 @@ from splitcast.history.screening.envelope import MIN_DAY_COUNT, create_envelope
 from splitcast.history.screening.reference import Statistics
 from splitcast.history.screening.shifts import LevelState, Shift
 from splitcast.history.screening.state import ScreeningState, select_state_columns
-from splitcast.history.time_grid import DAY_S, HOUR_S, TimeGrid
+from splitcast.schema.arrays import Floats, Integers, select_columns
+from splitcast.schema.time_grid import DAY_S, HOUR_S, TimeGrid
 
 
 class Day(msgspec.Struct):

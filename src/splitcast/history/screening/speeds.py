@@ -5,12 +5,12 @@ from collections.abc import Mapping
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
-from splitcast.history.arrays import Booleans, Floats, Integers, compute_quantiles, sum_runs
 from splitcast.history.congestion import CONGESTED_RATIO
 from splitcast.history.ring import Ring
 from splitcast.history.screening.causes import Cause, Causes
-from splitcast.history.time_grid import DAY_S, HOUR_S
-from splitcast.region.manifest import Quantity
+from splitcast.schema.arrays import Booleans, Floats, Integers, compute_quantiles, sum_runs
+from splitcast.schema.quantities import Quantity
+from splitcast.schema.time_grid import DAY_S, HOUR_S
 
 MAX_SPEED_FACTOR = 1.5  # times the highest free-flow speed of the site
 MAX_CONSTANT_DEVIATION = 0.2  # from the free-flow speed; many sensors rest near it

@@ -5,11 +5,11 @@ from typing import Any
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, Integers, select_columns
 from splitcast.history.ring import NO_ROW
 from splitcast.history.screening.envelope import Envelope, create_envelope
 from splitcast.history.screening.reference import Reference
 from splitcast.history.screening.shifts import LevelState
+from splitcast.schema.arrays import Booleans, Floats, Integers, select_columns
 
 
 @dataclass(frozen=True, slots=True)

@@ -2,13 +2,13 @@
 
 from collections import Counter
 
-from splitcast.history.arrays import Booleans, Floats
 from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import Forecaster, LiveEncoding, Prediction
 from splitcast.model.site_model import EncodedBatch, TrainResult
 from splitcast.protocol.batch_schedule import get_cycle_count
 from splitcast.region.manifest import Manifest, SiteEntry
+from splitcast.schema.arrays import Booleans, Floats
 from splitcast.simulation.digest_model import DigestForecaster, DigestModel
 
 # CPU milliseconds at 50 detectors and 6 neighbors; journal/overload-control.md has their source.

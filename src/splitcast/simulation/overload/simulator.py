@@ -14,10 +14,10 @@ from typing import NamedTuple
 from splitcast.engine.checkpoint import SavedState
 from splitcast.engine.engine import Engine, EngineOptions
 from splitcast.history.history import History
-from splitcast.protocol.clock import Instant
 from splitcast.protocol.messages import Frame, decode_frames
 from splitcast.region.manifest import Manifest
-from splitcast.region.readings import ReadingBlock
+from splitcast.schema.instant import Instant
+from splitcast.schema.readings import ReadingBlock
 from splitcast.simulation.overload.costs import COSTS_MS, DISK_WAIT_S, CountedModel
 from splitcast.simulation.overload.processor import Processor, Task, Work
 from splitcast.simulation.region import PARAMETERS, START_WALL_TIME, build_region, select_readings

@@ -13,7 +13,7 @@ from splitcast.replication.applier import (
     StoreJob,
 )
 from splitcast.replication.core import Ready, ReplicaCore
-from splitcast.replication.leases import Publication
+from splitcast.replication.leases import LeasedForecast
 from splitcast.replication.log import StoreMark
 from splitcast.replication.messages import Step
 from splitcast.replication.timing import Timing
@@ -113,7 +113,7 @@ class Replica:
                 expiry = now + INPUT_VALIDITY_S
                 has_wrong_clock = time < self.wrong_clock_end
                 forecast = b"%r %d" % (self.convert_to_real_time(expiry), has_wrong_clock)
-                node.publish_forecast(epoch, Publication(number, forecast, expiry), now)
+                node.publish_forecast(epoch, LeasedForecast(number, forecast, expiry), now)
                 self._proposed = None
         elif now >= self._step_time:
             # No region clock hides a lost step here: the number continues from the saved one.

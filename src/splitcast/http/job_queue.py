@@ -1,0 +1,99 @@
+"""A bounded queue of the requests that the event loop does not answer itself.
+
+Jobs wait here, and not in the worker, so that one whose timeout has expired never starts. If it has
+started, no job of this queue or a linked one starts until it ends, so it cannot overwrite what its
+client sends after the 503.
+Clients are served round-robin, so that one client's backlog delays another by a single job.
+"""
+
+import asyncio
+from collections.abc import Callable, Hashable
+from functools import partial
+from http import HTTPStatus
+
+from splitcast.http.responses import RETRY_HEADER, HttpError, encode_error_response
+
+MAX_QUEUED_JOBS = 1024
+MAX_QUEUED_BYTES = 16 * 1024 * 1024
+
+StartJob = Callable[[], asyncio.Future[bytes]]
+
+
+class JobQueue:
+    def __init__(self, name: str, timeout_s: float, max_running_count: int = 1) -> None:
+        self._name = name
+        self._linked_queues = [self]
+        self._timeout_s = timeout_s
+        self._max_running_count = max_running_count
+        self._running_responses: set[asyncio.Future[bytes]] = set()
+        self._jobs_by_client: dict[Hashable, dict[asyncio.Future[bytes], StartJob]] = {}
+        self._byte_counts: dict[asyncio.Future[bytes], int] = {}  # of the waiting jobs
+
+    def link_queue(self, other: "JobQueue") -> None:
+        """Declare that the jobs of both queues write to the same store."""
+        self._linked_queues.append(other)
+        other._linked_queues.append(self)
+
+    def submit_job(
+        self, start_job: StartJob, byte_count: int, client: Hashable
+    ) -> asyncio.Future[bytes]:
+        """Return a future of the job's response, or of an error response after the timeout."""
+        queued_bytes = byte_count + sum(self._byte_counts.values())
+        if len(self._byte_counts) >= MAX_QUEUED_JOBS or queued_bytes > MAX_QUEUED_BYTES:
+            raise self._build_error("queue is full")
+        loop = asyncio.get_running_loop()
+        response: asyncio.Future[bytes] = loop.create_future()
+        timer = loop.call_later(self._timeout_s, self._expire_job, response, client)
+        response.add_done_callback(lambda _: timer.cancel())
+        self._jobs_by_client.setdefault(client, {})[response] = start_job
+        self._byte_counts[response] = byte_count
+        self._start_jobs()
+        return response
+
+    def discard_jobs(self) -> None:
+        self._jobs_by_client.clear()
+        self._byte_counts.clear()
+
+    def _build_error(self, cause: str) -> HttpError:
+        message = (
+            f"the {self._name} {cause}: the disk is stalled or the site is overloaded; "
+            "the request is not confirmed and can be repeated safely"
+        )
+        return HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
+
+    def _expire_job(self, response: asyncio.Future[bytes], client: Hashable) -> None:
+        self._jobs_by_client.get(client, {}).pop(response, None)
+        self._byte_counts.pop(response, None)
+        if not response.done():
+            error = self._build_error(f"timeout of {self._timeout_s:g} s expired")
+            response.set_result(encode_error_response(error))
+
+    def _can_start_job(self) -> bool:
+        return len(self._running_responses) < self._max_running_count and not any(
+            response.done()
+            for queue in self._linked_queues
+            for response in queue._running_responses
+        )
+
+    def _start_jobs(self) -> None:
+        while self._jobs_by_client and self._can_start_job():
+            client = next(iter(self._jobs_by_client))
+            if jobs := self._jobs_by_client.pop(client):
+                self._jobs_by_client[client] = jobs
+                response = next(iter(jobs))
+                start_job = jobs.pop(response)
+                del self._byte_counts[response]
+                self._running_responses.add(response)
+                start_job().add_done_callback(partial(self._finish_job, response, start_job))
+
+    def _finish_job(
+        self, response: asyncio.Future[bytes], start_job: StartJob, job: asyncio.Future[bytes]
+    ) -> None:
+        """`start_job` has kept the request's body open while the worker read it."""
+        self._running_responses.remove(response)
+        if not job.cancelled():
+            error = job.exception()
+            if not response.done():
+                response.set_result(encode_error_response(error) if error else job.result())
+        for queue in self._linked_queues:
+            queue._start_jobs()

@@ -1,0 +1,1 @@
+"""One reader per file format. Each fills a `SampleSet`, and validates nothing else."""

@@ -1,0 +1,128 @@
+"""The form that every format is read into: one sample per detector and time, not yet validated."""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple, get_args
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitcast.ingest.samples.timestamps import format_timestamp
+from splitcast.schema.quantities import Quantity
+
+MAX_EXAMPLES_PER_CAUSE = 100
+REJECTED = -1  # period_s of a rejected sample that is kept because it shows the spacing of the rows
+QUANTITIES: tuple[Quantity, ...] = get_args(Quantity)
+SAMPLE_TYPE = np.dtype(
+    [
+        ("timestamp", np.int64),
+        ("row", np.int32),  # position in the input, for messages
+        ("detector", np.int32),  # an index into DetectorIndex.detector_ids
+        ("period_s", np.int32),  # 0 if the row does not state it, or REJECTED
+        *((quantity, np.float32) for quantity in QUANTITIES),  # NaN: missing; infinite: no number
+    ]
+)
+ERROR_CODES = (9999.0, 32767.0, 65535.0, 99999.0)
+# How an export spells a reading that equals an error code, as a sum of parts may, and a flow of 0
+# that has a stored speed.
+LITERAL_TEXTS = {f"{code:.0f}e0": code for code in (*ERROR_CODES, 0.0)}
+
+Samples = NDArray[Any]  # of SAMPLE_TYPE
+Message = str | Callable[[int], str]  # with {time} and {period}, or from the index of a sample
+
+
+class Rejection(NamedTuple):
+    row: int
+    cause: str
+    message: str
+
+
+class Doubt(NamedTuple):
+    """Text in a table that may contradict the defaults with which the table was read."""
+
+    options: list[str]  # the fields of SourceDescription that nothing states
+    notes: list[str]
+    columns: dict[str, str]  # the value of each unread constant column, by label
+
+
+@dataclass(kw_only=True)
+class InputFacts:
+    """What an input states about all of its samples."""
+
+    quantities: tuple[Quantity, ...] = ()
+    units: dict[Quantity, str] = field(default_factory=dict)
+    ambiguous_quantity: Quantity | None = None  # whose values may be in either of two units
+    period_s: int | None = None
+    has_combined_lanes: bool = False  # by the format, which has also removed the error codes
+    has_hidden_formats: bool = False  # a worksheet's cell that shows 12% is the number 0.12
+    occupancy_columns: list[int] = field(default_factory=list)  # of a table
+    literal_values: set[float] = field(default_factory=set)  # spelled so as to be no error code
+    is_end_time: bool = False
+    is_matrix: bool = False  # a missing value is then an empty cell, not a rejected row
+    read_columns: dict[str, list[str]] = field(default_factory=dict)  # labels by role
+    ignored_columns: list[str] = field(default_factory=list)
+    notes: list[str] = field(default_factory=list)  # the first titles and footers
+    doubt: Doubt | None = None  # which refuses the input
+    has_unread_columns: bool = False  # other than those that the description ignores
+
+
+@dataclass
+class Findings:
+    """What was left out of one input, and why."""
+
+    is_matrix: bool = False
+    rejections: list[Rejection] = field(default_factory=list)  # the first few of each cause
+    rejection_counts: Counter[str] = field(default_factory=Counter)
+    ignored_counts: Counter[Quantity] = field(default_factory=Counter)
+    unknown_detectors: dict[str, None] = field(default_factory=dict)
+    number_errors: dict[tuple[int, Quantity], str] = field(default_factory=dict)  # by row
+    subdivision_column: str | None = None  # such as lane, if a detector has several values in it
+
+    def reject_samples(
+        self, samples: Samples, mask: NDArray[np.bool_], cause: str, message: Message
+    ) -> Samples:
+        """Return the samples outside `mask`."""
+        if not np.count_nonzero(mask):
+            return samples
+        self.add_rejections(samples, mask, cause, message)
+        return np.compress(~mask, samples)
+
+    def add_rejections(
+        self, samples: Samples, mask: NDArray[np.bool_], cause: str, message: Message
+    ) -> None:
+        mask = mask & (samples["period_s"] != REJECTED)
+        indexes = (mask & has_value(samples) if self.is_matrix else mask).nonzero()[0]
+        for index in indexes[: max(0, MAX_EXAMPLES_PER_CAUSE - self.rejection_counts[cause])]:
+            sample = samples[index]
+            if isinstance(message, str):
+                time = f"timestamp {format_timestamp(sample['timestamp'])}"
+                text = message.replace("{time}", time).replace("{period}", str(sample["period_s"]))
+            else:
+                text = message(index)
+            self.rejections.append(Rejection(int(sample["row"]), cause, text))
+        if len(indexes):
+            self.rejection_counts[cause] += len(indexes)
+
+    def describe_value(self, samples: Samples, quantity: Quantity, problem: str, index: int) -> str:
+        value, key = samples[quantity][index], (int(samples["row"][index]), quantity)
+        error = self.number_errors.get(key) if np.isinf(value) else None
+        return f"{quantity} {error or f'{value:g} {problem}'}"
+
+
+def create_samples(rows: NDArray[np.integer[Any]]) -> Samples:
+    samples = np.zeros(len(rows), SAMPLE_TYPE)
+    samples["row"] = rows
+    for quantity in QUANTITIES:
+        samples[quantity] = np.nan
+    return samples
+
+
+def get_keys(samples: Samples) -> NDArray[np.int64]:
+    """Return numbers that order samples by timestamp and detector."""
+    return np.asarray(samples["timestamp"] << 24 | samples["detector"])
+
+
+def has_value(samples: Samples) -> NDArray[np.bool_]:
+    largest = np.fmax(np.fmax(samples["flow"], samples["speed"]), samples["occupancy"])
+    return np.asarray(~np.isnan(largest))

@@ -1,0 +1,222 @@
+"""The source description: what an operator states about a feed that its files do not prove.
+
+Each field is a command-line option, a query parameter and a key of a saved description.
+"""
+
+import re
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Annotated, Literal
+from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
+
+import msgspec
+from msgspec import Meta
+
+from splitcast.errors import InputError
+from splitcast.region.documents import get_document_directory
+from splitcast.schema.quantities import Quantity
+from splitcast.settings.site_configuration import SOURCES_FILE
+from splitcast.system.files import read_toml, write_toml
+
+SOURCE_VERSION = 2
+MAX_PERIOD_S = 86_400
+MAX_DECLARED_DELAY_S = 3500  # a row that may be an hour late fits both passes of that hour
+NAME_PATTERN = re.compile(r"[A-Za-z0-9_-]{1,64}")
+
+DateOrder = Literal["dmy", "mdy", "ymd"]
+
+
+def _describe(text: str) -> Meta:
+    return Meta(description=text)
+
+
+class SourceDescription(
+    msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True
+):
+    """None means that the input or the region decides."""
+
+    encoding: Annotated[str | None, _describe("Of CSV, such as cp1252; default utf-8.")] = None
+    sheet: Annotated[str | None, _describe("Name of the worksheet of a workbook.")] = None
+    no_header: Annotated[
+        bool | None, _describe("There is no header row; the columns are named 1, 2, 3 and so on.")
+    ] = None
+    ignore_columns: Annotated[
+        str | None, _describe("Columns A,B that mean nothing, whatever their names.")
+    ] = None
+    ignore_notes: Annotated[
+        bool | None,
+        _describe("Use the default zone, units and quantity, whatever titles and footers say."),
+    ] = None
+    detector_column: Annotated[
+        str | None, _describe("Column with the detector id, or A,B for an id of several parts.")
+    ] = None
+    detector: Annotated[
+        str | None, _describe("The id of all rows; in a wide table, the first part of each id.")
+    ] = None
+    id_separator: Annotated[
+        str | None, _describe("Text between the parts of an id; default that of the site's ids.")
+    ] = None
+    timestamp_column: Annotated[
+        str | None, _describe("Column with the time, or YEAR,MONTH,DAY,HOUR[,MINUTE[,SECOND]].")
+    ] = None
+    date_column: Annotated[str | None, _describe("Column with the date, if it is separate.")] = None
+    time_unit: Annotated[
+        Literal["seconds", "minutes", "hours", "days", "hhmm"] | None,
+        _describe("Of a time column that counts from the midnight of the date column."),
+    ] = None
+    time_position: Annotated[
+        Literal["start", "end"] | None,
+        _describe("Whether a time is the start of its period, or its end or last minute."),
+    ] = None
+    midnight: Annotated[
+        Literal["start", "end"] | None,
+        _describe("Whether an end time of 00:00 is at the start or the end of its date."),
+    ] = None
+    time_suffix: Annotated[
+        Literal["end", "offset"] | None,
+        _describe("Whether 07:00-08:00 ends with an end time or a UTC offset."),
+    ] = None
+    time_zone: Annotated[
+        str | None, _describe("IANA zone of times without a UTC offset; default the region's.")
+    ] = None
+    date_order: Annotated[DateOrder | None, _describe("For dates such as 04/03/2016.")] = None
+    start: Annotated[
+        str | None, _describe("Date and time of second 0 of SUMO output, or date of a daily table.")
+    ] = None
+    source_interval: Annotated[
+        Annotated[int, Meta(ge=1, le=MAX_PERIOD_S)] | None,
+        _describe("Seconds that a row covers; default a file's spacing, or a post's interval."),
+    ] = None
+    max_delay: Annotated[
+        Annotated[int, Meta(ge=0, le=MAX_DECLARED_DELAY_S)] | None,
+        _describe("Most seconds from the end of a row to its arrival, for a repeated local hour."),
+    ] = None
+    end_column: Annotated[str | None, _describe("Column with the end of each row's period.")] = None
+    period_column: Annotated[
+        str | None, _describe("Column with the length of each row's period.")
+    ] = None
+    period_unit: Annotated[
+        Literal["seconds", "minutes", "hours"] | None, _describe("Of the period column.")
+    ] = None
+    quantity: Annotated[
+        Quantity | None,
+        _describe("What the cells of a wide table hold; default the region's target."),
+    ] = None
+    flow_column: Annotated[str | None, _describe("Column with the flow.")] = None
+    speed_column: Annotated[str | None, _describe("Column with the speed.")] = None
+    occupancy_column: Annotated[str | None, _describe("Column with the occupancy.")] = None
+    flow_unit: Annotated[
+        Literal["veh/interval", "veh/h", "veh/min", "veh/s"] | None,
+        _describe("Stored as vehicles per interval."),
+    ] = None
+    speed_unit: Annotated[
+        Literal["km/h", "mph", "m/s"] | None,
+        _describe("Stored in the region's unit, by default km/h."),
+    ] = None
+    occupancy_unit: Annotated[
+        Literal["fraction", "percent"] | None,
+        _describe("Stored in the region's unit, by default a fraction."),
+    ] = None
+    decimal_mark: Annotated[Literal[".", ","] | None, _describe("For numbers such as 1,200.")] = (
+        None
+    )
+    error_codes: Annotated[str | None, _describe("Values that mean missing, such as 255,999.")] = (
+        None
+    )
+    quality_column: Annotated[
+        str | None, _describe("Column that marks a row as valid or invalid.")
+    ] = None
+    valid_quality: Annotated[
+        str | None, _describe("Values A,B of the quality column that mark a valid row.")
+    ] = None
+    invalid_quality: Annotated[
+        str | None, _describe("Values A,B of the quality column that mark an invalid row.")
+    ] = None
+
+    def __post_init__(self) -> None:
+        try:
+            self.get_error_codes()
+        except ValueError:
+            raise InputError(
+                f"error_codes is {self.error_codes!r:.80}; expected numbers such as 255,999"
+            ) from None
+        try:
+            "".encode(self.encoding or "utf-8")
+        except (LookupError, ValueError):
+            raise InputError(
+                f"encoding {self.encoding!r:.80} is not a text encoding such as cp1252 or utf-16"
+            ) from None
+        try:
+            ZoneInfo(self.time_zone or "UTC")
+        except (ZoneInfoNotFoundError, ValueError, OSError):
+            raise InputError(
+                f"time_zone {self.time_zone!r:.80} is not an IANA name such as 'Europe/Amsterdam'"
+            ) from None
+
+    def get_error_codes(self) -> tuple[float, ...]:
+        return tuple(map(float, split_list(self.error_codes)))
+
+
+class _SavedDescriptions(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
+    format_version: int = SOURCE_VERSION
+    sources: dict[str, SourceDescription]
+
+
+def create_description(fields: Mapping[str, object], saved: SourceDescription) -> SourceDescription:
+    """Return `saved`, overridden by the `fields` that are not None."""
+    values = msgspec.to_builtins(saved)
+    values |= {name: value for name, value in fields.items() if value is not None}
+    try:
+        return msgspec.convert(values, SourceDescription, strict=False)
+    except msgspec.ValidationError as error:
+        raise InputError(f"invalid option: {error!s:.300}") from error
+
+
+def read_description(path: Path) -> SourceDescription:
+    return read_toml(path, SourceDescription, SOURCE_VERSION)
+
+
+def read_saved_descriptions(site_directory: Path) -> dict[str, SourceDescription]:
+    path = get_document_directory(site_directory) / SOURCES_FILE
+    return read_toml(path, _SavedDescriptions, SOURCE_VERSION).sources if path.exists() else {}
+
+
+def find_description(site_directory: Path, name: str) -> SourceDescription:
+    return select_description(read_saved_descriptions(site_directory), name)
+
+
+def select_description(
+    descriptions: Mapping[str, SourceDescription], name: str
+) -> SourceDescription:
+    if name not in descriptions:
+        raise InputError(
+            f"source {name!r:.80} is not among the saved {list(descriptions)}; save it with "
+            "`splitcast site source`"
+        )
+    return descriptions[name]
+
+
+def save_description(
+    site_directory: Path, name: str, description: SourceDescription | None
+) -> None:
+    """Replace the description `name`. None deletes it."""
+    if not NAME_PATTERN.fullmatch(name):
+        raise InputError(f"source {name!r:.80} must be 1 to 64 letters, digits, '-' or '_'")
+    descriptions = {**read_saved_descriptions(site_directory), name: description}
+    sources = {key: value for key, value in descriptions.items() if value is not None}
+    write_toml(site_directory / SOURCES_FILE, _SavedDescriptions(sources=sources))
+
+
+def split_list(text: str | None) -> list[str]:
+    return [item.strip() for item in text.split(",")] if text else []
+
+
+def find_options(message: str) -> list[str]:
+    """Return the fields that `message` names by `format_option`."""
+    names = dict.fromkeys(re.findall(r"\(query parameter (\w+)\)", message))
+    return [name for name in names if name in SourceDescription.__struct_fields__]
+
+
+def format_option(name: str, value: str = "") -> str:
+    """Return both spellings of the SourceDescription field `name`, for error messages."""
+    return f"--{name.replace('_', '-')}{f' {value}' if value else ''} (query parameter {name})"

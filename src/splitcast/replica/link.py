@@ -1,0 +1,226 @@
+"""One connection between replicas: mutual TLS 1.3, and sized frames."""
+
+import asyncio
+import socket
+import ssl
+from asyncio import FIRST_COMPLETED
+from collections import deque
+from collections.abc import Callable, Iterable
+from functools import cache
+from itertools import chain
+from typing import Literal, TypeVar, cast
+
+from msgspec import MsgspecError, Struct, msgpack
+from msgspec.structs import replace
+
+from splitcast.errors import InputError
+from splitcast.replica.keys import Chain, decode_chain
+from splitcast.replication.messages import Append, Entry, Message
+from splitcast.settings.replica_settings import ReplicaSettings
+from splitcast.storage.common.deltas import PartsCoder
+from splitcast.transport.resolver import Resolver
+
+WIRE_VERSION = 4
+CONNECT_TIMEOUT_S = 2.0
+DELIVERY_TIMEOUT_S = 3.0  # a new connection recovers from an outage sooner than TCP's backoff
+KEEPALIVE_PERIOD_S = 1  # only the dialing end reconnects, and it may have nothing to write
+MAX_BUFFERED_BYTES = 4 << 20
+LENGTH_SIZE = 4
+RESOLVER_POLL_PERIOD_S = 0.05
+NUMERIC_FLAGS = socket.NI_NUMERICHOST | socket.NI_NUMERICSERV
+LINK_ERRORS = (OSError, MsgspecError)
+
+Purpose = Literal["control", "bulk", "snapshot", "request"]
+Record = TypeVar("Record")
+
+_MESSAGE_DECODER: msgpack.Decoder[Message] = msgpack.Decoder(Message)
+# The event loop's resolver has a shared thread pool, which one name that times out would fill.
+_get_resolver = cache(Resolver)
+
+
+class Greeting(Struct, frozen=True):
+    purpose: Purpose
+    sender: ReplicaSettings
+    recipient: str
+    version: int = WIRE_VERSION
+
+
+class Link(asyncio.Protocol):
+    """Not a stream, whose reader would get each message one iteration of a busy loop later."""
+
+    def __init__(self, on_connected: Callable[["Link"], object] = lambda _: None) -> None:
+        self.peer_chain: Chain = []
+        self._on_connected = on_connected
+        self._buffer = bytearray()
+        self._frames: deque[bytes] = deque()
+        self._receive_message: Callable[[Message], None] | None = None
+        self._state_changed = asyncio.Event()
+        self._error: Exception | None = None
+        self._is_writable = True
+        self._parts = PartsCoder()  # of the checkpoints on this connection
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        if tls := transport.get_extra_info("ssl_object"):
+            self.peer_chain = decode_chain(tls.getpeercert(binary_form=True))
+        self._socket = transport.get_extra_info("socket")
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+            self._socket.setsockopt(socket.IPPROTO_TCP, option, KEEPALIVE_PERIOD_S)
+        self.set_delivery_timeout(DELIVERY_TIMEOUT_S)
+        self._on_connected(self)
+
+    def set_delivery_timeout(self, timeout_s: float) -> None:
+        """It also limits how long the peer may leave its receive window closed."""
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * timeout_s))
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self._error = ConnectionResetError(str(error or "the connection was closed"))
+        self._state_changed.set()
+
+    def pause_writing(self) -> None:
+        self._is_writable = False
+
+    def resume_writing(self) -> None:
+        self._is_writable = True
+        self._state_changed.set()
+
+    def data_received(self, data: bytes) -> None:
+        buffer = self._buffer
+        buffer += data
+        while len(buffer) >= (end := LENGTH_SIZE + int.from_bytes(buffer[:LENGTH_SIZE])):
+            with memoryview(buffer)[LENGTH_SIZE:end] as frame:
+                if self._receive_message:
+                    self._receive_message(self._decode_message(frame))
+                else:
+                    self._frames.append(bytes(frame))
+                    self._state_changed.set()
+            del buffer[:end]
+        if sum(map(len, self._frames)) > MAX_BUFFERED_BYTES:
+            self._transport.pause_reading()
+
+    async def read_frame(self) -> bytes:
+        if not (self._frames or self._transport.is_closing()):
+            self._transport.resume_reading()
+        await self._wait_until(lambda: self._frames)
+        return self._frames.popleft()
+
+    async def read_record(self, record_type: type[Record]) -> Record:
+        return msgpack.decode(await self.read_frame(), type=record_type)
+
+    async def deliver_messages(self, receive_message: Callable[[Message], None]) -> None:
+        """Pass on every message until the connection ends, and then raise OSError."""
+        try:
+            while self._frames:
+                receive_message(self._decode_message(self._frames.popleft()))
+            self._receive_message = receive_message
+            if not self._transport.is_closing():
+                self._transport.resume_reading()
+            await self._wait_until(lambda: False)
+        finally:
+            self.abort()
+
+    def write_frame(self, *payloads: bytes) -> int:
+        if self._transport.is_closing():
+            raise ConnectionResetError("the connection was closed")
+        data = b"".join(
+            part for each in payloads for part in (len(each).to_bytes(LENGTH_SIZE), each)
+        )
+        self._transport.write(data)
+        return len(data)
+
+    async def wait_until_writable(self) -> None:
+        await self._wait_until(lambda: self._is_writable)
+
+    def write_messages(self, messages: Iterable[Message]) -> int:
+        """Return the bytes written. The protocol repeats a message that a full buffer drops."""
+        transport = self._transport
+        if transport.is_closing() or transport.get_write_buffer_size() > MAX_BUFFERED_BYTES:
+            return 0
+        return self.write_frame(*map(self._encode_message, messages))
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def abort(self) -> None:
+        self._transport.abort()
+
+    async def _wait_until(self, predicate: Callable[[], object]) -> None:
+        while not predicate():
+            if self._error:
+                raise self._error
+            self._state_changed.clear()
+            await self._state_changed.wait()
+
+    def _encode_message(self, message: Message) -> bytes:
+        if isinstance(message, Append) and message.entries:
+            message = replace(message, entries=list(map(self._omit_parts, message.entries)))
+        return msgpack.encode(message)
+
+    def _decode_message(self, frame: bytes | memoryview) -> Message:
+        message = _MESSAGE_DECODER.decode(frame)
+        if isinstance(message, Append):
+            message.entries[:] = map(self._restore_parts, message.entries)
+        return message
+
+    def _omit_parts(self, entry: Entry) -> Entry:
+        if entry.step is None:
+            return entry
+        parts = self._parts.encode_parts(entry.step.checkpoint)
+        return replace(entry, step=replace(entry.step, checkpoint=parts))
+
+    def _restore_parts(self, entry: Entry) -> Entry:
+        if entry.step is None:
+            return entry
+        parts = self._parts.decode_parts(entry.step.checkpoint)
+        return replace(entry, step=replace(entry.step, checkpoint=parts))
+
+
+def open_replication_listener(host: str, port: int) -> socket.socket:
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    try:
+        return socket.create_server((host, port), family=family)
+    except OSError as error:
+        raise InputError(f"cannot listen on replication port {port}: {error}") from error
+
+
+async def open_link(
+    context: ssl.SSLContext,
+    hosts: list[str],
+    port: int,
+    greeting: Greeting,
+    find_refusal: Callable[[Chain, str], str | None],
+    server_name: str | None = None,
+) -> Link:
+    """Dial all addresses of `hosts` at once, since any of them may drop packets."""
+    loop = asyncio.get_running_loop()
+    attempts: dict[str, asyncio.Task[tuple[asyncio.Transport, Link]]] = {}
+    try:
+        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            while True:
+                resolved = [_get_resolver(host, port).list_addresses() for host in hosts]
+                for _, address in chain(*resolved):
+                    if (host := socket.getnameinfo(address, NUMERIC_FLAGS)[0]) not in attempts:
+                        connection = loop.create_connection(
+                            Link, host, port, ssl=context, server_hostname=server_name
+                        )
+                        attempts[host] = loop.create_task(connection)
+                if pending := [each for each in attempts.values() if not each.done()]:
+                    timeout_s = None if all(resolved) else RESOLVER_POLL_PERIOD_S
+                    await asyncio.wait(pending, timeout=timeout_s, return_when=FIRST_COMPLETED)
+                elif all(resolved):
+                    next(iter(attempts.values())).result()  # all have failed
+                else:
+                    await asyncio.sleep(RESOLVER_POLL_PERIOD_S)
+                for host, attempt in attempts.items():
+                    if attempt.done() and not attempt.exception():
+                        link = attempt.result()[1]
+                        if cause := find_refusal(link.peer_chain, greeting.recipient):
+                            raise ssl.SSLCertVerificationError(ssl.SSL_ERROR_SSL, cause)
+                        del attempts[host]
+                        link.write_frame(msgpack.encode(greeting))
+                        return link
+    finally:
+        for attempt in attempts.values():
+            if not (attempt.cancel() or attempt.exception()):
+                attempt.result()[1].abort()

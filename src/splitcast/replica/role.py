@@ -1,0 +1,188 @@
+"""A replica's worker: starts and stops its engine with the lease, and commits its steps."""
+
+import logging
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+from msgspec import msgpack
+
+from splitcast.engine.checkpoint import PendingStep, Provenance, SavedState
+from splitcast.engine.model_settings import parse_model_settings
+from splitcast.errors import InputError, ReplicaUnavailableError
+from splitcast.ipc.channel import Channel
+from splitcast.ipc.publication import (
+    ForecastDecoder,
+    Publication,
+    PublicationEncoder,
+    decode_publication,
+)
+from splitcast.ipc.shared_record import SharedRecord
+from splitcast.replica.commands import (
+    RecordAudit,
+    RecordLoss,
+    create_command_id,
+    decode_checkpoint,
+    encode_checkpoint,
+)
+from splitcast.replica.replica import TRAINER_LEASE, Replica, RoleListener
+from splitcast.replication.messages import Step
+from splitcast.schema.forecast import Forecast
+from splitcast.settings.site_configuration import SiteConfiguration
+from splitcast.storage.readings.loss_report import LOSS_FILE
+from splitcast.storage.steps.checkpoints import CheckpointStore
+from splitcast.system.clocks import read_monotonic
+from splitcast.transport.identity import TlsIdentity
+from splitcast.worker.maintenance import request_maintenance
+from splitcast.worker.runtime import SiteRuntime, TrainingEndedError
+
+FOLLOWER_POLL_PERIOD_S = 1.0
+
+logger = logging.getLogger(__name__)
+
+
+class ReplicaRole(RoleListener):
+    """The worker's `StepRole`, and its runtime's `StepStore` while it is the trainer."""
+
+    def __init__(
+        self,
+        channel: Channel,
+        lease_record: SharedRecord,
+        runtime: SiteRuntime,
+        checkpoints: CheckpointStore,
+        refresh_publication: Callable[[], object],
+    ) -> None:
+        """`refresh_publication` is called while a step waits for its commit."""
+        super().__init__()
+        self.epoch = 0  # while the engine runs
+        self._channel = channel
+        self._lease_record = lease_record
+        self._runtime = runtime
+        self._checkpoints = checkpoints
+        self._refresh_publication = refresh_publication
+        self._recorded_key: tuple[float, int | None] | None = None  # origin and latest reading
+        self._shared_loss: tuple[int, bytes] | None = None  # with the epoch of its commit
+        self._loss_lock = threading.Lock()
+        self._isolation = 0, False  # as last reported, with the epoch
+        self._encoder = PublicationEncoder()
+        self._decoders = ForecastDecoder(), ForecastDecoder()
+
+    def share_loss(self) -> None:
+        """Commit the trainer's record of lost readings, or its deletion, once per epoch."""
+        path = self._checkpoints.directory.parent / LOSS_FILE
+        with self._loss_lock, suppress(ReplicaUnavailableError):  # the next call repeats it
+            loss = (self.epoch, path.read_bytes()) if path.exists() else None
+            if loss != self._shared_loss:
+                command = RecordLoss(create_command_id(), loss[1] if loss else b"")
+                self._channel.call_method(Replica.commit_command, command)
+                self._shared_loss = loss
+
+    @property
+    def is_trainer(self) -> bool:
+        return 0 < self.epoch == self.get_lease()[0]
+
+    def wait_for_training(
+        self, configuration: SiteConfiguration, encode_publication: Callable[[], bytes]
+    ) -> float | None:
+        """Return when the trainer must call again. A follower sleeps, and gets None."""
+        self.role_changed.clear()
+        epoch, expiry = self.get_lease()
+        if self.epoch and epoch != self.epoch:
+            self._stop_training()
+        if not epoch or not (self.epoch or self._can_start_engine(configuration)):
+            self.role_changed.wait(FOLLOWER_POLL_PERIOD_S)
+            self._record_served_forecast()
+            return None
+        if not self.epoch:
+            if self._runtime.network:  # a site that has just become replicated
+                if self._runtime.get_forecast():
+                    self.publish_forecast(epoch, encode_publication())
+                self._runtime.stop_training()
+            self._runtime.load_readings()
+            self._runtime.start_training(configuration, self, epoch)
+            if self._channel.call_method(Replica.is_takeover):
+                self._runtime.engine.recovery.shorten_listening(read_monotonic())
+            self.epoch = epoch
+            request_maintenance()  # which finds the problems that only a trainer reports
+            logger.info("elected as trainer", extra={"epoch": epoch})
+        if (remembered_epoch := self._runtime.engine.recovery.remembered_record.epoch) > epoch:
+            self._channel.send_notification(Replica.report_epoch, remembered_epoch)
+        edges = self._runtime.network.edges.values() if self._runtime.network else ()
+        isolation = epoch, bool(edges) and all(edge.state == "unreachable" for edge in edges)
+        if isolation != self._isolation:
+            self._isolation = isolation
+            self._channel.send_notification(Replica.report_isolation, *isolation)
+        return expiry
+
+    def publish_forecast(self, epoch: int, data: bytes) -> None:
+        self._channel.send_notification(Replica.publish_forecast, epoch, data)
+
+    def load(self) -> SavedState:
+        if step := self._channel.call_method(Replica.find_last_step):
+            return SavedState(Provenance.SAVED, decode_checkpoint(step))
+        return self._checkpoints.load()
+
+    def save(self, pending: PendingStep) -> None:
+        """Return once a majority has the step, with a lease that still allows sending it."""
+        fallback = self._runtime.engine.get_pending_fallback()
+        forecast = self._encoder.encode_saved_publication(fallback, pending.checkpoint)
+        step = Step(pending.checkpoint.step, forecast, encode_checkpoint(pending.checkpoint))
+        command = msgpack.encode(RecordAudit(pending.audit_record))
+        state = self._channel.call_method(Replica.commit_step, self.epoch, step, command)
+        while state and not state.is_committed:
+            self._refresh_publication()
+            state = self._channel.call_method(Replica.wait_for_step, self.epoch, state.entry_index)
+        if not (state and self.is_trainer):
+            self._stop_training()
+            raise TrainingEndedError
+
+    def get_lease(self) -> tuple[int, float]:
+        """Return the epoch in which this replica may train now, or 0, and until when."""
+        record = self._lease_record
+        while version := record.version[0]:
+            if data := record.read_record(version):
+                epoch, expiry = TRAINER_LEASE.unpack(data)
+                return (epoch, expiry) if read_monotonic() < expiry else (0, 0.0)
+        return 0, 0.0
+
+    def _can_start_engine(self, configuration: SiteConfiguration) -> bool:
+        """Other replicas may have a weights file that this one lacks, or an intact peer key."""
+        try:
+            parse_model_settings(configuration.settings.model, configuration.directory)
+            TlsIdentity(configuration.identity_path, {})
+        except InputError as error:
+            logger.error("this replica cannot train", extra={"cause": str(error)})
+            self._channel.send_notification(Replica.report_start_failure)
+            return False
+        return True
+
+    def _stop_training(self) -> None:
+        logger.warning("the trainer's lease has ended", extra={"epoch": self.epoch})
+        self.epoch = 0
+        self._runtime.stop_training()
+
+    def _record_served_forecast(self) -> None:
+        """A live site's follower asks the server only once per interval or new reading."""
+        runtime, (decoder, fallback_decoder) = self._runtime, self._decoders
+        publication = Publication()
+
+        def fetch_forecast() -> Forecast | None:
+            nonlocal publication
+            parameters, history = runtime.engine.parameters, runtime.loader.history
+            key = (
+                time.time() // parameters.interval_s * parameters.interval_s,
+                history.latest_timestamp,
+            )
+            if key == self._recorded_key and not parameters.replay:
+                return None
+            if (served := self._channel.call_method(Replica.get_served_publication)) is None:
+                return None
+            publication = decode_publication(served[0])
+            forecast = decoder.get_forecast(publication, served[1])
+            self._recorded_key = forecast.origin, forecast.latest_reading
+            return forecast
+
+        runtime.record_forecast(
+            fetch_forecast, lambda: fallback_decoder.get_forecast(publication, True)
+        )

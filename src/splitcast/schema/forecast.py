@@ -1,0 +1,39 @@
+"""A tagged forecast of all detectors of a site."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitcast.schema.forecast_schema import Mode
+from splitcast.schema.quantities import DECIMAL_COUNTS, Quantity
+
+PROBABILITY_DECIMAL_COUNT = 3
+
+
+@dataclass(frozen=True, eq=False, slots=True)
+class Forecast:
+    site_id: str
+    step: int
+    mode: Mode
+    neighbor_steps: dict[str, int]
+    missing_neighbors: tuple[str, ...]
+    origin: int
+    latest_reading: int | None
+    target: Quantity
+    interval_s: int
+    detector_ids: tuple[str, ...]
+    values: NDArray[np.float32]  # [detector, horizon]
+    detector_flags: dict[str, list[str]]
+    # Each is shaped like `values`, with NaN where it is unknown.
+    typical: NDArray[np.float32] | None = None  # the usual value at that time of day
+    lower: NDArray[np.float32] | None = None  # the bounds of an 80% interval
+    upper: NDArray[np.float32] | None = None
+    speed: NDArray[np.float32] | None = None  # None if the readings have no speed
+    congestion: NDArray[np.float32] | None = None  # its probability; None without speeds
+
+    def get_decimal_count(self, field_name: str) -> int:
+        """Return the precision at which the API and the archive have an array field."""
+        if field_name == "congestion":
+            return PROBABILITY_DECIMAL_COUNT
+        return DECIMAL_COUNTS["speed" if field_name == "speed" else self.target]

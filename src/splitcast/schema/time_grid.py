@@ -1,0 +1,69 @@
+"""The region's time resolution and local calendar."""
+
+from datetime import date, datetime
+from zoneinfo import ZoneInfo
+
+import numpy as np
+
+from splitcast.schema.arrays import Integers
+from splitcast.schema.quantities import HORIZONS_MIN
+from splitcast.schema.region_parameters import RegionParameters
+
+HOUR_S = 3600
+DAY_S = 86400
+LABEL_S = 300
+SATURDAY, SUNDAY = 5, 6
+MAX_CACHED_HOUR_COUNT = 4096
+_EPOCH = date(1970, 1, 1)
+
+
+class _ZoneOffsets(dict[int, int]):
+    """Seconds from UTC to local time, by hour since 1970."""
+
+    def __init__(self, zone: ZoneInfo) -> None:
+        self._zone = zone
+
+    def __missing__(self, hour: int) -> int:
+        if len(self) >= MAX_CACHED_HOUR_COUNT:
+            self.clear()
+        offset = datetime.fromtimestamp(hour * HOUR_S, self._zone).utcoffset()
+        offset_s = self[hour] = int(offset.total_seconds()) if offset else 0
+        return offset_s
+
+
+class TimeGrid:
+    """A row is one reading interval. A bin is the rows of one label.
+
+    That is the whole rows inside the 5 minutes before a horizon, or the one longer row that
+    contains them.
+    """
+
+    def __init__(self, parameters: RegionParameters) -> None:
+        self.interval_s = parameters.interval_s
+        self.rows_per_bin = max(1, LABEL_S // self.interval_s)
+        self.bin_s = self.rows_per_bin * self.interval_s
+        horizons_s = 60 * np.array(HORIZONS_MIN)
+        # Offsets from the origin of each label's rows [rows_per_bin, 3].
+        last_rows = (horizons_s - 1) // self.interval_s
+        if self.interval_s < LABEL_S:
+            last_rows = horizons_s // self.interval_s - 1
+        self.label_rows = last_rows - np.arange(self.rows_per_bin)[:, None]
+        self.label_ends_s = (last_rows + 1) * self.interval_s  # [3] offsets for read_means
+        self._offsets_s = _ZoneOffsets(ZoneInfo(parameters.time_zone))
+        self._holidays = {(date.fromisoformat(day) - _EPOCH).days for day in parameters.holidays}
+
+    def convert_to_local(self, timestamps: Integers) -> Integers:
+        """Return the local wall-clock time of Unix timestamps, in seconds since 1970."""
+        hours = (timestamps // HOUR_S).tolist()
+        return timestamps + np.fromiter(map(self._offsets_s.__getitem__, hours), np.int64)
+
+    def get_local_hours(self, timestamps: Integers) -> Integers:
+        """Return the local hour of the day of Unix timestamps, from 0 to 23."""
+        return self.convert_to_local(timestamps) % DAY_S // HOUR_S
+
+    def get_weekdays(self, days: Integers) -> Integers:
+        """Return 0 (Monday) to 6 for local day numbers. A holiday counts as a Sunday."""
+        weekdays = (days + _EPOCH.weekday()) % 7
+        for holiday in self._holidays:
+            weekdays[days == holiday] = SUNDAY
+        return weekdays

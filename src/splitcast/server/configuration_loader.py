@@ -1,0 +1,115 @@
+"""Reads the configuration files of a running site. It blocks, so a thread must call it."""
+
+import dataclasses
+import logging
+from collections.abc import Callable, Hashable, Iterator
+from contextlib import contextmanager
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from splitcast.engine.model_settings import parse_model_settings
+from splitcast.errors import SplitcastError
+from splitcast.ingest.samples.source import read_saved_descriptions
+from splitcast.ipc.reconfiguration import (
+    apply_access_settings,
+    validate_change,
+    validate_startup_settings,
+)
+from splitcast.region.detector_details import read_detector_details
+from splitcast.settings.site_configuration import (
+    LOCAL_SETTINGS,
+    REPLICA_FILE,
+    SiteConfiguration,
+    get_configuration_version,
+    load_site_configuration,
+    read_settings,
+    select_peers,
+)
+
+logger = logging.getLogger(__name__)
+
+
+class LoadResult(NamedTuple):
+    configuration: SiteConfiguration  # with the previous content of each rejected file
+    errors: list[str]
+    has_new_files: bool  # False for a repetition after an error
+
+
+class ConfigurationLoader:
+    def __init__(self, version: Hashable) -> None:
+        """`version` is that of the files before the running configuration was read."""
+        self.load_certificate: Callable[[], object] = lambda: None
+        self.is_complete = False  # the last load had no error
+        self._version = version
+
+    def load_changes(self, running: SiteConfiguration) -> LoadResult | None:
+        """Return None if no file has changed since a complete load. No file can make it raise."""
+        version = get_configuration_version(running.directory)
+        if not (has_new_files := version != self._version) and self.is_complete:
+            return None
+        errors: list[str] = []
+        configuration = running
+        with _collect_error(errors):
+            if (running.directory / REPLICA_FILE).exists():
+                edited = _keep_usable_model(running, _load_replica_files(running, errors), errors)
+                configuration = apply_access_settings(running, edited.settings)
+            else:
+                # Access changes apply even if another file is invalid.
+                configuration = apply_access_settings(running, read_settings(running.directory))
+                edited = load_site_configuration(running.directory)
+            validate_change(running, edited)
+            configuration = dataclasses.replace(edited, documents=running.documents)
+            configuration.require_valid_parameters()
+            configuration.record_parameters()
+        configuration = load_documents(configuration, errors)
+        with _collect_error(errors):
+            self.load_certificate()
+        self._version, self.is_complete = version, not errors
+        return LoadResult(configuration, errors, has_new_files)
+
+
+def load_documents(configuration: SiteConfiguration, errors: list[str]) -> SiteConfiguration:
+    """Update `configuration.documents` from the valid files, and add the others to `errors`."""
+    documents = dict(configuration.documents)
+    for read_file in (read_saved_descriptions, read_detector_details):
+        with _collect_error(errors):
+            documents[read_file] = read_file(configuration.directory)
+    return dataclasses.replace(configuration, documents=documents)
+
+
+def _load_replica_files(running: SiteConfiguration, errors: list[str]) -> SiteConfiguration:
+    """A committed change applies even if another file, or an edit of an address, is rejected."""
+    settings = running.settings
+    with _collect_error(errors):
+        edited = read_settings(running.directory)
+        if edited.site_id == running.site_id:
+            settings = replace(edited, **{name: getattr(settings, name) for name in LOCAL_SETTINGS})
+        validate_startup_settings(running.settings, edited)
+    with _collect_error(errors):
+        return load_site_configuration(running.directory, settings)
+    peers = select_peers(running.manifest, settings)
+    return dataclasses.replace(running, settings=settings, peers=peers)
+
+
+def _keep_usable_model(
+    running: SiteConfiguration, edited: SiteConfiguration, errors: list[str]
+) -> SiteConfiguration:
+    """A replica's other settings are committed, and apply even if it lacks the weights file."""
+    with _collect_error(errors):
+        if edited.settings.model != running.settings.model:
+            parse_model_settings(edited.settings.model, edited.directory)
+        return edited
+    settings = replace(edited.settings, model=running.settings.model)
+    return dataclasses.replace(edited, settings=settings)
+
+
+@contextmanager
+def _collect_error(errors: list[str]) -> Iterator[None]:
+    try:
+        yield
+    except (SplitcastError, OSError) as error:
+        errors.append(str(error))
+    except Exception as error:
+        logger.exception("a configuration file cannot be loaded")
+        errors.append(repr(error))

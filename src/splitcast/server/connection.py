@@ -1,0 +1,318 @@
+"""One HTTP connection: response order, flow control and closing.
+
+A response is computed only when it can be written at once, that is, when every earlier response
+has been passed to the kernel. Until then the *request* waits and reading is paused. A forecast
+therefore never ages in a queue behind a slow reader or a slow POST.
+"""
+
+import asyncio
+from functools import partial
+from math import inf
+from os import write
+from time import CLOCK_BOOTTIME, clock_gettime
+from typing import cast
+
+from splitcast.errors import AbandonedRequestError
+from splitcast.http.endpoint import Retry
+from splitcast.http.handshake_queue import has_client_timed_out, is_abandoned, read_input_age_s
+from splitcast.http.iteration_limit import MIN_CONNECTION_COUNT
+from splitcast.http.limits import ConnectionLimiter
+from splitcast.http.request_parser import Request, RequestParser
+from splitcast.http.responses import (
+    HttpError,
+    add_headers,
+    encode_error_response,
+    get_status_code,
+    remove_body,
+)
+from splitcast.server.forecast_stream import STREAM_HEAD, EventStream
+from splitcast.server.head_cache import Head
+from splitcast.server.router import Router
+from splitcast.system.clocks import read_monotonic
+
+MAX_OPERATIONS_PER_CALLBACK = 32  # parser calls and responses before other connections run
+
+
+class HttpConnection(asyncio.Protocol):
+    __slots__ = (
+        "_counters",
+        "_descriptor",
+        "_has_timed_out",
+        "_head",
+        "_input",
+        "_is_closing",
+        "_is_idle",
+        "_is_streaming",
+        "_is_waiting",
+        "_is_write_paused",
+        "_limiter",
+        "_parser",
+        "_rejection",
+        "_router",
+        "_transport",
+        "_uses_tls",
+        "_wait_start_time",
+        "is_authenticated",
+        "last_request_time",
+    )
+
+    def __init__(self, router: Router, limiter: ConnectionLimiter) -> None:
+        self.last_request_time = read_monotonic()
+        self.is_authenticated = False
+        self._wait_start_time = -inf  # since when the client has awaited the next response
+        self._has_timed_out = False  # so the client has given up its pipelined changes too
+        self._uses_tls = False
+        self._router = router
+        self._counters = router.counters
+        self._head: Head | None = None  # of its last forecast request
+        self._limiter = limiter
+        self._parser: RequestParser | None = None  # created on first use
+        self._input = b""  # received and not yet parsed
+        self._rejection: tuple[bytes, Request] | None = None  # follows all earlier responses
+        self._is_idle = True  # no transfer is registered with the limiter
+        self._is_waiting = False  # for a background job or a scheduled callback
+        self._is_write_paused = False
+        self._is_closing = False  # input is discarded
+        self._is_streaming = False
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._descriptor: int = transport.get_extra_info("socket").fileno()
+        self._transport.set_write_buffer_limits(high=0)
+        self._limiter.add_connection(self, is_tls=self._uses_tls)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._discard_input()
+        self._limiter.remove_connection(self)
+        self._router.streams.remove_stream(self)
+
+    def data_received(self, data: bytes) -> None:
+        now = clock_gettime(CLOCK_BOOTTIME)
+        head = self._head
+        response = head.answer_request(data, now) if head is not None and self._is_idle else None
+        if response is not None:
+            self.last_request_time = now
+            if self._uses_tls and not (response := self._encrypt_data(response)):
+                return
+            # The transport has just read from the descriptor and has no pending output, so a
+            # direct write is safe. It saves a twentieth of the CPU time of a request.
+            try:
+                sent_bytes = write(self._descriptor, response)
+            except OSError:
+                sent_bytes = 0  # the transport repeats the call, and handles the error
+            if sent_bytes < len(response):
+                self._transport.write(response[sent_bytes:])
+                self._update_flow_control()
+        elif self._is_closing:
+            return
+        elif self._is_idle and (found := self._router.head_cache.find_head(data)) not in (
+            None,
+            head,
+        ):
+            self._head, self.is_authenticated = found, True
+            return HttpConnection.data_received(self, data)
+        else:
+            self._input += data
+            self._process_input()
+        if self._counters.open_connections >= MIN_CONNECTION_COUNT and self._is_idle:
+            self._limiter.iterations.count_request(self._transport)
+
+    def pause_writing(self) -> None:
+        self._is_write_paused = True
+
+    def resume_writing(self) -> None:
+        self._is_write_paused = False
+        if not self._is_waiting:
+            self._schedule_processing()  # the transport's write path is not reentrant
+
+    def is_waiting(self) -> bool:
+        return self._is_waiting
+
+    def abort(self) -> None:
+        self._transport.abort()
+        self.connection_lost(None)
+
+    def _process_input(self) -> None:
+        for _ in range(MAX_OPERATIONS_PER_CALLBACK):
+            if self._is_waiting or self._is_write_paused or self._transport.is_closing():
+                break
+            if self._parser is not None and self._parser.requests:
+                self._answer_request(self._parser.requests.pop(0))
+            elif self._rejection:
+                self._write_response(*self._rejection)
+            elif self._parser is not None and self._parser.expects_continue:
+                self._parser.expects_continue = False
+                self._write_data(b"HTTP/1.1 100 Continue\r\n\r\n")
+            elif self._input:
+                self._parse_input()
+            else:
+                break
+        else:
+            if not self._is_waiting:
+                self._schedule_processing()
+        self._update_flow_control()
+
+    def _schedule_processing(self) -> None:
+        self._is_waiting = True
+        asyncio.get_running_loop().call_soon(self._resume_processing)
+
+    def _resume_processing(self) -> None:
+        self._is_waiting = False
+        self._process_input()
+
+    def _parse_input(self) -> None:
+        if self._parser is None:
+            self._parser = RequestParser(self._admit_body)
+        byte_count = self._parser.get_feed_limit()
+        data, self._input = self._input[:byte_count], self._input[byte_count:]
+        try:
+            self._parser.feed_data(data)
+        except HttpError as error:
+            request = self._parser.get_partial_request()
+            request.keep_alive = False
+            self._rejection = encode_error_response(error), request
+
+    def _admit_body(self, request: Request) -> None:
+        self._router.admit_body(request)
+        self.is_authenticated |= request.grant is not None
+
+    def _answer_request(self, request: Request) -> None:
+        if self._reject_abandoned_change(request):
+            return
+        response = self._router.answer_request(request)
+        if request.grant is not None:
+            self.is_authenticated, self.last_request_time = True, read_monotonic()
+        if isinstance(response, bytes):
+            self._write_response(response, request)
+        elif isinstance(response, EventStream):
+            self._start_stream(response, request)
+        elif isinstance(response, Retry):
+            self._start_wait()
+            response.future.add_done_callback(partial(self._repeat_request, request))
+        else:
+            self._start_wait()
+            request.is_abandoned = partial(self._is_job_abandoned, response)
+            response.add_done_callback(partial(self._finish_job, request))
+
+    def _start_wait(self) -> None:
+        self._is_waiting = True
+        if self._router.stalls.has_replicas():
+            self._update_wait_start_time()
+
+    def _update_wait_start_time(self) -> None:
+        """A pipelined request waits only from the previous response on."""
+        if not self._transport.is_closing():
+            age_s = read_input_age_s(self._transport.get_extra_info("socket"))
+            self._wait_start_time = max(self._wait_start_time, read_monotonic() - age_s)
+
+    def _record_timeout(self) -> None:
+        """Call it before each response that has waited, since a response restarts the wait."""
+        if self._router.stalls.has_replicas() and not self._transport.is_closing():
+            self._has_timed_out |= self._has_client_timed_out()
+
+    def _repeat_request(self, request: Request, future: asyncio.Future[None]) -> None:
+        if self._parser is not None:
+            self._record_timeout()
+            request.has_waited = True
+            self._parser.requests.insert(0, request)
+            self._resume_processing()
+
+    def _reject_abandoned_change(self, request: Request) -> bool:
+        """A client that has left may have sent a correction since, also to another replica."""
+        if request.method not in (b"POST", b"DELETE") or self._transport.is_closing():
+            return False
+        request.has_waited |= self._router.stalls.has_delayed_request(request.arrival_time)
+        self._update_wait_start_time()
+        self._record_timeout()
+        request.has_waited |= self._has_timed_out
+        client_socket = self._transport.get_extra_info("socket")
+        if is_rejected := is_abandoned(client_socket, request.has_waited):
+            self._write_response(encode_error_response(AbandonedRequestError()), request)
+        return is_rejected
+
+    def _is_job_abandoned(self, response: asyncio.Future[bytes]) -> bool:
+        return response.done() or self._transport.is_closing() or self._has_client_timed_out()
+
+    def _has_client_timed_out(self) -> bool:
+        client_socket = self._transport.get_extra_info("socket")
+        return has_client_timed_out(client_socket, read_monotonic() - self._wait_start_time)
+
+    def _finish_job(self, request: Request, future: asyncio.Future[bytes]) -> None:
+        if not (self._transport.is_closing() or future.cancelled()):
+            self._record_timeout()
+            self._write_response(future.result(), request)
+            self._resume_processing()
+
+    def _start_stream(self, stream: EventStream, request: Request) -> None:
+        request.keep_alive = False  # the end of the connection ends the body
+        self._is_streaming = request.method == b"GET"
+        self._write_response(STREAM_HEAD, request)
+        if self._is_streaming:
+            self._router.streams.add_stream(self, stream)
+
+    def is_writable(self) -> bool:
+        return not (self._is_write_paused or self._transport.is_closing())
+
+    def write_event(self, event: bytes, is_last: bool = False) -> None:
+        self.last_request_time = read_monotonic()
+        if is_last:
+            self._router.streams.remove_stream(self)
+            self._is_streaming = False
+        (self._write_last_data if is_last else self._write_data)(event)
+        self._update_flow_control()
+
+    def _write_response(self, response: bytes, request: Request) -> None:
+        self._router.counters.responses_by_status[get_status_code(response)] += 1
+        self._wait_start_time = read_monotonic()
+        if not self._is_idle:
+            self._limiter.finish_transfer(self)  # each request has its own timeout
+        if request.method == b"HEAD":
+            response = remove_body(response)
+        headers = self._router.get_response_headers(request)
+        if request.keep_alive:
+            self._write_data(add_headers(response, headers))
+            return
+        # close() with unread input sends a reset, which can destroy the response. Instead,
+        # input is discarded until the client closes or the transfer timeout expires.
+        self._discard_input()
+        response = add_headers(response, headers + b"Connection: close\r\n")
+        (self._write_data if self._is_streaming else self._write_last_data)(response)
+
+    def _encrypt_data(self, data: bytes) -> bytes:
+        return data
+
+    def _write_data(self, data: bytes) -> None:
+        if records := self._encrypt_data(data):
+            self._transport.write(records)
+
+    def _write_last_data(self, data: bytes) -> None:
+        self._transport.write(data)
+        if not self._transport.is_closing():
+            self._transport.write_eof()
+
+    def _discard_input(self) -> None:
+        self._is_closing = True
+        self._is_idle = False
+        self._input, self._rejection, self._head = b"", None, None
+        if self._parser is not None:
+            self._parser.close()
+            self._parser = None
+
+    def _update_flow_control(self) -> None:
+        """Pause or resume reading, and report the buffered bytes to the limiter."""
+        transport, parser = self._transport, self._parser
+        is_blocked = self._is_waiting or self._is_write_paused
+        is_closing = self._is_closing and not self._is_streaming
+        is_idle = not (is_blocked or is_closing) and (parser is None or parser.is_idle)
+        if (is_idle and self._is_idle) or transport.is_closing():
+            return
+        self._is_idle = is_idle
+        if is_blocked:
+            transport.pause_reading()
+        else:
+            transport.resume_reading()
+        if is_idle:
+            self._limiter.finish_transfer(self)
+        else:
+            input_bytes = len(self._input) + (parser.get_memory_bytes() if parser else 0)
+            self._limiter.update_transfer(self, input_bytes + transport.get_write_buffer_size())

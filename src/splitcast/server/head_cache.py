@@ -1,0 +1,211 @@
+"""Answers a forecast request without the parser, if its header block has been seen before.
+
+A client repeats its header block byte for byte, so parsing and authorizing it again is redundant.
+Most requests find the CPU's caches cold, where every object and function that they touch costs
+about a microsecond. journal/serving-fast-path.md has the gains.
+"""
+
+from collections.abc import Sequence
+from string import ascii_letters, digits
+from time import CLOCK_BOOTTIME, clock_gettime
+
+import orjson
+
+from splitcast.http.limits import ApiCounters
+from splitcast.http.request_parser import MAX_FEED_BYTES, Request
+from splitcast.http.responses import add_headers, encode_date_header, get_status_code
+from splitcast.server.backend import ServingBackend
+from splitcast.server.forecast_encoding import ResponseParts
+from splitcast.server.forecast_endpoint import ForecastService
+
+MAX_CACHED_HEADS = 128  # each at most MAX_FEED_BYTES long
+DATE_TTL_S = 1.0
+MAX_SUBSET_SIZE = 16  # for the concatenation in `answer_request`, whose time is quadratic
+LINE_END = b" HTTP/1.1\r\n"
+# The request parser accepts these bytes in a query, and passes them on unchanged.
+_QUERY_BYTES = f",-{digits}{ascii_letters}_.~%=&+:/".encode()
+_NUMBERS = [b"%d" % number for number in range(4096)]  # a lookup costs less than formatting
+
+
+class Head:
+    """An authorized header block, and the default responses to it at the current step."""
+
+    __slots__ = (
+        "_after_length",
+        "_backend",
+        "_before_length",
+        "_content",
+        "_counters",
+        "_deadline",
+        "_entries",
+        "_fixed_length",
+        "_forecasts",
+        "_known_tags",
+        "_named_grant",
+        "_parts",
+        "_response_headers",
+        "_site_request",
+        "_site_response",
+        "_suffix",
+        "_suffix_start",
+        "_version",
+        "_versions",
+        "is_cached",
+    )
+
+    def __init__(
+        self,
+        request: Request,
+        header_block: bytes,
+        response_headers: bytes,
+        backend: ServingBackend,
+        forecasts: ForecastService,
+        counters: ApiCounters,
+    ) -> None:
+        self.is_cached = True
+        self._backend, self._forecasts, self._counters = backend, forecasts, counters
+        self._named_grant = request.grant if request.grant and request.grant.name else None
+        self._known_tags = request.headers.get(b"if-none-match")
+        self._response_headers = response_headers
+        self._suffix = LINE_END + header_block
+        self._suffix_start = -len(self._suffix)
+        self._site_request = b"GET /v1/forecast" + self._suffix
+        self._content: object = None
+        self._parts: ResponseParts
+        # The responses are valid while the backend's version is this one, until the deadline.
+        self._versions: Sequence[int] = (0,)
+        self._version, self._deadline = -1, 0.0
+
+    def answer_request(self, data: bytes, now: float) -> bytes | None:
+        """Return the final response to `data`, or None if it needs another head or the parser.
+
+        The comparisons take no constant time, so the connection must have sent this head before.
+        """
+        if (self._versions[0] == self._version and now < self._deadline) or self._update_steps():
+            if data == self._site_request:
+                self._counters.cached_request_count += 1
+                return self._site_response
+            # Operators cost less than methods here, because their machine code is in the cache.
+            end = self._suffix_start
+            if data[end:] == self._suffix and data[:27] == b"GET /v1/forecast?detectors=":
+                keys, text, flags = data[27:end].split(b",", MAX_SUBSET_SIZE), b"]}}", b"{}"
+                try:  # any other query than a list of percent-encoded ids fails a lookup
+                    while 0 < len(keys) <= MAX_SUBSET_SIZE:
+                        if (key := keys.pop()) in keys:
+                            continue
+                        if (entry := self._entries[key]) is None:
+                            if flags != b"{}":
+                                break
+                            entry, flags = self._parts.flagged_entries[key]
+                        text = entry + text
+                        if len(keys) == 0:
+                            text = flags + b',"forecasts":{' + text[2:]
+                            length = _NUMBERS[self._fixed_length + len(text)]
+                            self._counters.cached_request_count += 1
+                            return self._before_length + length + self._after_length + text
+                except LookupError:
+                    pass
+        if self.is_cached and data.endswith(self._suffix):
+            return self._answer_line(data.removesuffix(self._suffix))
+        return None
+
+    def discard_responses(self) -> None:
+        self.is_cached, self._deadline = False, 0.0
+
+    def _update_steps(self) -> bool:
+        """Put the current steps and the date into the responses, or return False."""
+        if self._named_grant or self._known_tags or not self.is_cached:
+            return False
+        if (tags := self._backend.get_tags()) is None:
+            return False
+        now = clock_gettime(CLOCK_BOOTTIME)
+        self._versions, self._version = tags.versions, tags.version
+        if tags.content != self._content:
+            self._content, self._deadline = None, 0.0
+            forecast = self._backend.get_forecast()
+            if forecast is None or self._backend.get_tags() != tags:
+                return False
+            self._parts = self._forecasts.encoder.split_response(forecast)
+            self._entries = self._parts.entries
+        elif now < self._deadline and tags.content is self._content and tags.version < 0:
+            return True
+        self._content = tags.content
+        status_line, headers, after_length, fields, site_tail, subset_tail, _, _ = self._parts
+        fields["step"], fields["neighbor_steps"] = tags.step, tags.neighbor_steps
+        text = orjson.dumps(fields)[:-1]
+        before_length = status_line + encode_date_header() + self._response_headers + headers
+        after_length += text
+        self._before_length, self._after_length = before_length, after_length + subset_tail
+        self._fixed_length = len(text) + len(subset_tail)
+        length = len(text) + len(site_tail)
+        self._site_response = b"%b%d%b%b" % (before_length, length, after_length, site_tail)
+        self._deadline = min(tags.expiry_time, now + DATE_TTL_S)
+        return True
+
+    def _answer_line(self, line: bytes) -> bytes | None:
+        prefix, _, query = line.partition(b"?")
+        if (
+            prefix != b"GET /v1/forecast"
+            or (query and (len(query) > MAX_FEED_BYTES or query.strip(_QUERY_BYTES)))
+            or (self._named_grant and not self._named_grant.take_request())
+        ):
+            return None
+        try:
+            response = self._forecasts.answer_query(query, self._known_tags)
+        except Exception:
+            response = None  # the router reports the error
+        if not isinstance(response, bytes):
+            if self._named_grant:
+                self._named_grant.return_request()
+            return None
+        if response[9] == 0x32:  # the first digit of 200
+            self._counters.cached_request_count += 1
+        else:
+            self._counters.responses_by_status[get_status_code(response)] += 1
+        return add_headers(response, self._response_headers)
+
+
+class HeadCache:
+    __slots__ = ("_backend", "_counters", "_forecasts", "_heads")
+
+    def __init__(
+        self, backend: ServingBackend, forecasts: ForecastService, counters: ApiCounters
+    ) -> None:
+        self._forecasts = forecasts
+        self._counters = counters
+        self._backend = backend
+        self._heads: dict[bytes, Head] = {}  # by header block
+
+    def clear(self) -> None:
+        self.discard_responses()
+        self._heads.clear()
+
+    def discard_responses(self) -> None:
+        """Send all requests to the router. A signal handler may call it."""
+        for head in self._heads.values():
+            head.discard_responses()
+
+    def add_request(self, request: Request, response_headers: bytes) -> None:
+        """Remember the header block of an authorized request for /v1/forecast."""
+        request_line = b"GET " + request.target + LINE_END
+        header_block = request.raw_bytes.removeprefix(request_line)
+        if (
+            request.grant
+            and request.keep_alive
+            and request.raw_bytes.startswith(request_line)
+            and b"if-match" not in request.headers
+            and not (header_block in self._heads and self._heads[header_block].is_cached)
+        ):
+            if len(self._heads) >= MAX_CACHED_HEADS:
+                self.clear()
+            self._heads[header_block] = Head(
+                request,
+                header_block,
+                response_headers,
+                self._backend,
+                self._forecasts,
+                self._counters,
+            )
+
+    def find_head(self, data: bytes) -> Head | None:
+        return self._heads.get(data.partition(LINE_END)[2])

@@ -1,0 +1,139 @@
+"""An HTTP connection with TLS over memory buffers. journal/https-path.md has the measurements.
+
+The event loop's own TLS transport hides a connection until its handshake completes and allows
+1 MB of buffers for each, so neither the connection limit nor the memory limit would hold.
+"""
+
+import ssl
+from contextlib import suppress
+
+from splitcast.http.limits import ConnectionLimiter
+from splitcast.http.tls import ServerContexts
+from splitcast.server.connection import HttpConnection
+from splitcast.server.router import Router
+
+# A MemoryBIO never shrinks, so data passes through it in slices of this size.
+_SLICE_BYTES = 4096
+_MAX_RECORD_BYTES = 16384
+# OpenSSL allocates the announced size of an incomplete ClientHello at once.
+_MAX_CLIENT_HELLO_BUFFER_BYTES = 176 * 1024
+
+
+class HttpsConnection(HttpConnection):
+    """Handshake records wait in `_output` until the end of a read, to share a response's packet."""
+
+    __slots__ = (
+        "_contexts",
+        "_handshake_bytes",
+        "_has_client_hello",
+        "_is_session_closed",
+        "_output",
+        "_records",
+        "_session",
+    )
+
+    def __init__(
+        self, router: Router, limiter: ConnectionLimiter, contexts: ServerContexts
+    ) -> None:
+        super().__init__(router, limiter)
+        self._uses_tls = True
+        self._contexts = contexts
+        self._handshake_bytes: int | None = 0  # None once the handshake is complete
+        self._has_client_hello = False
+        self._is_session_closed = False  # by the client's close_notify or by a protocol error
+
+    def data_received(self, data: bytes) -> None:
+        if len(data) > _SLICE_BYTES:
+            for offset in range(0, len(data), _SLICE_BYTES):
+                if not self._transport.is_closing():
+                    self.data_received(data[offset : offset + _SLICE_BYTES])
+            return
+        if self._is_closing or self._is_session_closed:
+            return
+        plaintext = b""
+        try:
+            if self._handshake_bytes is None:
+                self._records.write(data)
+            else:
+                self._continue_handshake(data, self._handshake_bytes)
+            while self._records.pending:
+                if not (fragment := self._session.read(_MAX_RECORD_BYTES)):
+                    self._is_session_closed = True
+                    break
+                plaintext += fragment
+        except ssl.SSLWantReadError:
+            pass
+        except ssl.SSLError:
+            self._is_session_closed = True
+            plaintext = b""  # no response can be encrypted after a fatal alert
+        if plaintext:
+            HttpConnection.data_received(self, plaintext)
+        if self._output.pending and not self._transport.is_closing():
+            self._transport.write(self._output.read())
+        if self._is_session_closed or self._is_write_paused:
+            self._update_flow_control()
+
+    def _continue_handshake(self, data: bytes, previous_bytes: int) -> None:
+        """Raise SSLWantReadError until it is complete. The limits of a transfer apply to it."""
+        self._handshake_bytes = previous_bytes + len(data)
+        try:
+            if previous_bytes:
+                self._records.write(data)
+                self._session.do_handshake()
+            else:
+                self._start_session(data)
+        except ssl.SSLWantReadError:
+            self._has_client_hello |= bool(self._output.pending)
+            hello_bytes = 0 if self._has_client_hello else _MAX_CLIENT_HELLO_BUFFER_BYTES
+            self._limiter.update_transfer(self, self._handshake_bytes)
+            self._limiter.update_handshake(self, hello_bytes)
+            raise
+        self._handshake_bytes = None
+        self._limiter.finish_transfer(self)
+
+    def _start_session(self, client_hello: bytes) -> None:
+        """Nothing has been sent yet, so a failed handshake can restart with the next context."""
+        contexts = self._contexts.select_contexts(client_hello)
+        for context in contexts:
+            self._records, self._output = ssl.MemoryBIO(), ssl.MemoryBIO()
+            self._session = context.wrap_bio(self._records, self._output, server_side=True)
+            self._records.write(client_hello)
+            try:
+                return self._session.do_handshake()
+            except ssl.SSLError as error:
+                is_answered = isinstance(error, ssl.SSLWantReadError) and self._output.pending
+                if is_answered or context is contexts[-1]:
+                    raise
+
+    def _encrypt_data(self, data: bytes) -> bytes:
+        """Return the pending records and those of `data`. On an error, abort and return none."""
+        try:
+            if len(data) > _SLICE_BYTES:
+                return self._encrypt_slices(data)
+            self._session.write(data)
+        except ssl.SSLError:
+            self._transport.abort()
+            return b""
+        return self._output.read()
+
+    def _write_last_data(self, data: bytes) -> None:
+        records = b""
+        with suppress(ssl.SSLError):  # the client's close_notify is not awaited
+            records = self._encrypt_slices(data)
+            self._session.unwrap()
+        super()._write_last_data(records + self._output.read())
+
+    def _encrypt_slices(self, plaintext: bytes) -> bytes:
+        records = []
+        for offset in range(0, len(plaintext), _SLICE_BYTES):
+            self._session.write(plaintext[offset : offset + _SLICE_BYTES])
+            records.append(self._output.read())
+        return b"".join(records)
+
+    def _update_flow_control(self) -> None:
+        is_blocked = self._is_waiting or self._is_write_paused
+        if self._is_session_closed and not (is_blocked or self._is_closing):
+            self._discard_input()
+            if not self._transport.is_closing():
+                self._write_last_data(b"")
+        super()._update_flow_control()

@@ -1,0 +1,227 @@
+"""Routes a request to its endpoint, authorizes it, and runs the handler in the right process."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from functools import partial
+from http import HTTPStatus
+from typing import cast
+
+import msgspec
+
+from splitcast.http.authentication import Grant, Permission, TokenVerifier
+from splitcast.http.cors import encode_cors_headers, encode_options_response
+from splitcast.http.endpoint import Endpoint, Retry, ServerCall
+from splitcast.http.job_queue import JobQueue, StartJob
+from splitcast.http.limits import ApiCounters
+from splitcast.http.openapi import build_openapi_document
+from splitcast.http.request_parser import Request
+from splitcast.http.responses import (
+    RETRY_HEADER,
+    HttpError,
+    encode_error_response,
+    encode_response,
+    encode_result,
+)
+from splitcast.http.stall_detector import StallDetector
+from splitcast.server.backend import ServingBackend
+from splitcast.server.forecast_endpoint import ForecastService
+from splitcast.server.forecast_stream import EventStream, StreamHub
+from splitcast.server.head_cache import HeadCache
+from splitcast.server.site_endpoints import build_site_endpoints
+from splitcast.server.static_files import build_not_found_error, read_static_response
+
+ASSUMED_GZIP_RATIO = 20
+MAX_LIVE_BODY_BYTES = 1 << 20  # a larger body has its own queue, so that the live feed never waits
+BULK_TIMEOUT_FACTOR = 12
+MAX_CONCURRENT_POSTS = 8  # on a replicated site, each waits for a round trip
+RATE_ERROR_DELAY_S = 0.25  # a 429 costs as much as a forecast, so a prompt one would limit nothing
+DIAGNOSTIC_PATHS = (b"/v1/status", b"/metrics")
+
+Response = bytes | asyncio.Future[bytes] | Retry | EventStream
+
+
+class Router:
+    """Answers the forecast, status and file endpoints, and queues the others for the worker."""
+
+    def __init__(
+        self,
+        backend: ServingBackend,
+        worker_endpoints: Sequence[Endpoint],
+        counters: ApiCounters,
+        job_timeout_s: float,
+    ) -> None:
+        self.counters = counters
+        self.hold: asyncio.Future[None] | None = None  # done once changed tokens have been read
+        self._backend = backend
+        self._queues = {
+            "server": JobQueue("server", job_timeout_s),
+            "query": JobQueue("query", job_timeout_s),
+            "export": JobQueue("export", BULK_TIMEOUT_FACTOR * job_timeout_s),
+            "ingest": JobQueue("ingest", job_timeout_s, MAX_CONCURRENT_POSTS),
+            "bulk": JobQueue("bulk ingest", BULK_TIMEOUT_FACTOR * job_timeout_s),
+        }
+        self._queues["ingest"].link_queue(self._queues["bulk"])
+        self.streams = StreamHub(backend, self._get_pending_hold)
+        self._forecasts = ForecastService(backend, partial(self._verify_token, "read"))
+        self.stalls = StallDetector(backend.has_replicas)
+        self.head_cache = HeadCache(backend, self._forecasts, counters)
+        self.endpoints = self._forecasts.build_endpoints()
+        self.endpoints += [*worker_endpoints, *build_site_endpoints(backend, counters)]
+        self._routes: dict[bytes, dict[bytes, Endpoint]] = {}  # by path and method
+        for endpoint in (*self.endpoints, *self._build_file_endpoints()):
+            methods = self._routes.setdefault(endpoint.path.encode(), {})
+            methods[endpoint.method.encode()] = endpoint
+            if endpoint.method == "GET":
+                methods[b"HEAD"] = endpoint
+        self._openapi_response = b""
+        self.reload_configuration()
+
+    def reload_configuration(self) -> None:
+        settings = self._backend.configuration.settings
+        self._verifier = TokenVerifier(
+            settings.read_tokens,
+            settings.write_tokens,
+            settings.operator_tokens,
+            settings.named_tokens,
+        )
+        self._cors_origins = frozenset(settings.cors_origins)
+        self._forecasts.reload_manifest()
+        self.head_cache.clear()
+
+    def discard_jobs(self) -> None:
+        for queue in self._queues.values():
+            queue.discard_jobs()
+
+    def get_response_headers(self, request: Request) -> bytes:
+        origin = request.headers.get(b"origin")
+        return b"" if origin is None else encode_cors_headers(self._cors_origins, origin)
+
+    def answer_request(self, request: Request) -> Response:
+        try:
+            if request.method == b"OPTIONS":
+                return encode_options_response(self._find_methods(request))
+            hold = self._get_pending_hold()
+            if hold and not request.was_held and self._find_endpoint(request).permission:
+                request.was_held = True
+                return Retry(hold)
+            if not self._backend.has_current_access() and self._find_endpoint(request).permission:
+                if future := self._backend.wait_for_access():
+                    return Retry(future)
+                raise _build_access_error()
+            endpoint = self._authorize_request(request)
+            is_held = request.path in DIAGNOSTIC_PATHS and self._backend.get_forecast() is None
+            if is_held and (future := self._backend.wait_for_forecast()):  # the step is changing
+                return Retry(future)
+            if request.grant and not request.grant.take_request():
+                return _delay_response(encode_error_response(request.grant.build_rate_error()))
+            if request.path == b"/v1/forecast" and not hold:
+                self.head_cache.add_request(request, self.get_response_headers(request))
+            if endpoint.thread != "loop":
+                return self._submit_job(endpoint, request)
+            result = endpoint.handler(ServerCall(request))
+            if isinstance(result, Retry) and request.grant:
+                request.grant.return_request()
+            return result if isinstance(result, Retry | EventStream) else encode_result(result)
+        except Exception as error:
+            return encode_error_response(error)
+
+    def admit_body(self, request: Request) -> None:
+        """Raise HttpError unless the request's head permits it to send a body."""
+        try:
+            self._authorize_request(request)
+        except HttpError:
+            if not self._get_pending_hold():  # otherwise the token may be a new one
+                raise
+        if self._find_endpoint(request).body is None:
+            message = f"this {request.method.decode()} request must not have a body"
+            raise HttpError(HTTPStatus.BAD_REQUEST, message)
+        if _is_compressed(request) and (
+            request.path != b"/v1/readings"
+            or request.headers[b"content-encoding"].lower() not in (b"gzip", b"x-gzip")
+        ):
+            message = "the only supported Content-Encoding is gzip, for POST /v1/readings"
+            raise HttpError(HTTPStatus.UNSUPPORTED_MEDIA_TYPE, message)
+
+    def _get_pending_hold(self) -> asyncio.Future[None] | None:
+        return self.hold if self.hold and not self.hold.done() else None
+
+    def _find_methods(self, request: Request) -> dict[bytes, Endpoint]:
+        path = b"/" if request.path.startswith(b"/dashboard/") else request.path
+        if (methods := self._routes.get(path)) is None:
+            raise build_not_found_error(request.path)
+        return methods
+
+    def _find_endpoint(self, request: Request) -> Endpoint:
+        methods = self._find_methods(request)
+        if (endpoint := methods.get(request.method)) is None:
+            allowed = b", ".join(methods)
+            message = f"the method {request.method.decode()} is not allowed; use {allowed.decode()}"
+            raise HttpError(HTTPStatus.METHOD_NOT_ALLOWED, message, b"Allow: %b\r\n" % allowed)
+        return endpoint
+
+    def _authorize_request(self, request: Request) -> Endpoint:
+        if (endpoint := self._find_endpoint(request)).permission is not None:
+            request.grant = self._verify_token(endpoint.permission, request)
+        return endpoint
+
+    def _verify_token(self, permission: Permission, request: Request) -> Grant:
+        header = request.headers.get(b"authorization", b"")
+        try:
+            return self._verifier.verify_header(header, permission)
+        except HttpError:
+            if header and not self._backend.has_current_access():  # the token may be a new one
+                raise _build_access_error() from None
+            raise
+
+    def _submit_job(self, endpoint: Endpoint, request: Request) -> asyncio.Future[bytes]:
+        start_job: StartJob = partial(self._backend.forward_request, request)
+        if endpoint.thread == "server":
+            start_job = cast(StartJob, partial(endpoint.handler, ServerCall(request)))
+        request.raw_bytes = b""
+        ratio = ASSUMED_GZIP_RATIO if _is_compressed(request) else 1  # only the worker decompresses
+        is_bulk = ratio * len(request.body or b"") > MAX_LIVE_BODY_BYTES
+        is_export = request.path == b"/v1/archive" and b"format=csv" in request.query.split(b"&")
+        queue = self._queues["export" if is_export else "bulk" if is_bulk else endpoint.thread]
+        client = request.headers.get(b"authorization") if request.grant else None
+        return queue.submit_job(start_job, request.get_memory_bytes(), client)
+
+    def _build_file_endpoints(self) -> list[Endpoint]:
+        readers = {"/": read_static_response, "/openapi.json": self._get_openapi_document}
+        return [
+            Endpoint(
+                path=path,
+                permission=None,
+                handler=partial(_start_reading, read_response),
+                thread="server",
+                summary="",
+            )
+            for path, read_response in readers.items()
+        ]
+
+    def _get_openapi_document(self, path: bytes) -> bytes:
+        if not self._openapi_response:
+            document = build_openapi_document(self.endpoints)
+            self._openapi_response = encode_response(msgspec.json.encode(document))
+        return self._openapi_response
+
+
+def _build_access_error() -> HttpError:
+    message = (
+        "no majority of the site's replicas is reachable, so this one's tokens may be outdated; "
+        "use another replica, and run `splitcast site doctor` on this one's machine"
+    )
+    return HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
+
+
+def _is_compressed(request: Request) -> bool:
+    return request.headers.get(b"content-encoding", b"identity").lower() != b"identity"
+
+
+def _start_reading(
+    read_response: Callable[[bytes], bytes], call: ServerCall
+) -> asyncio.Future[bytes]:
+    return asyncio.get_running_loop().run_in_executor(None, read_response, call.request.path)
+
+
+def _delay_response(response: bytes) -> asyncio.Future[bytes]:
+    return asyncio.create_task(asyncio.sleep(RATE_ERROR_DELAY_S, response))

@@ -1,1 +1,0 @@
-"""A replica of a site: the connections, stores and threads that drive `replication`."""

@@ -1,0 +1,126 @@
+"""The life cycle of a site: the server process, which forks and supervises the worker."""
+
+import asyncio
+import gc
+import logging
+import signal
+from collections.abc import Hashable
+from importlib import import_module
+from pathlib import Path
+
+import uvloop
+
+from splitcast.engine.model_settings import parse_model_settings
+from splitcast.errors import SplitcastError
+from splitcast.release import pin_release
+from splitcast.server.api_server import ApiServer
+from splitcast.server.configuration_loader import load_documents
+from splitcast.server.configuration_watcher import ConfigurationWatcher
+from splitcast.server.site_server import SiteServer
+from splitcast.server.worker_supervisor import WorkerSupervisor
+from splitcast.settings.replica_settings import read_replica_settings
+from splitcast.settings.site_configuration import (
+    SiteConfiguration,
+    get_configuration_version,
+    load_site_configuration,
+)
+from splitcast.site.replica_start import ReplicaStarter
+from splitcast.site.worker_main import run_worker_process
+from splitcast.storage.common.lock import lock_site_directory
+from splitcast.system.clocks import read_monotonic
+from splitcast.system.logs import configure_logging
+from splitcast.system.priority import prioritize_serving_thread, select_worker_priority
+from splitcast.system.tuning import configure_process
+from splitcast.worker.endpoints.routes import WORKER_ENDPOINTS
+
+LOCK_TIMEOUT_S = 2.0  # the worker of a killed server needs a CPU to end
+CONFIGURATION_POLL_PERIOD_S = 10.0  # for changes that the kernel does not report
+RETRY_PERIOD_S = 1.0  # after a failed reload
+
+logger = logging.getLogger(__name__)
+
+
+def preload_release() -> None:
+    """Load what forked processes should share, and pin the rest against a later installation."""
+    import_module("numpy.ma")  # NumPy would import it in each worker, at the first use
+    parse_model_settings({})  # loads the default weights
+    pin_release()
+
+
+def run_site_process(directory: Path, colocated_count: int | None = None) -> None:
+    """Run the site in `directory` until SIGINT or SIGTERM."""
+    configure_process()
+    preload_release()
+    with lock_site_directory(directory, LOCK_TIMEOUT_S) as lock_descriptor:
+        start_time = read_monotonic()
+        if read_replica_settings(directory):
+            from splitcast.replica.repair import prepare_start
+
+            prepare_start(directory)
+        version = get_configuration_version(directory)
+        configuration = load_documents(load_site_configuration(directory), errors=[])
+        gc.freeze()  # a full collection would pause serving, and copy the shared pages
+        priority = select_worker_priority(colocated_count)
+        supervisor = WorkerSupervisor(directory, priority, lock_descriptor, run_worker_process)
+        configure_logging()
+        uvloop.run(_serve_site(configuration, version, supervisor, start_time))
+
+
+async def _serve_site(
+    configuration: SiteConfiguration,
+    configuration_version: Hashable,
+    supervisor: WorkerSupervisor,
+    start_time: float,
+) -> None:
+    site = SiteServer(configuration, configuration_version, supervisor)
+    site.channel.add_target(ReplicaStarter(site, supervisor, start_time))
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        site.channel.loop.add_signal_handler(signal_number, site.stop_requested.set)
+    api = ApiServer(site, WORKER_ENDPOINTS)
+    site.on_reconfigured = api.reload
+    site.list_api_problems = api.list_problems
+    site.loader.load_certificate = api.load_certificate
+    prioritize_serving_thread()
+    supervisor.check_progress(site.channel)
+    tasks = [
+        asyncio.create_task(coroutine)
+        for coroutine in (
+            site.stop_requested.wait(),
+            _keep_worker_running(site, supervisor),
+            _run_api(site, api),
+        )
+    ]
+    finished_tasks, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    await api.stop()
+    await site.source.flush_stores()
+    for task in tasks:
+        task.cancel()
+    await supervisor.stop_worker()
+    for task in finished_tasks:
+        task.result()
+    if site.thread_error:
+        raise site.thread_error
+    logger.info("site stopped")
+
+
+async def _keep_worker_running(site: SiteServer, supervisor: WorkerSupervisor) -> None:
+    """If the first worker cannot start, the site fails with its error."""
+    exit_status = await supervisor.wait_for_exit(site.channel)
+    if not site.worker_started.is_set() and (site.worker_error or exit_status > 0):
+        raise site.worker_error or SplitcastError("the worker failed; see the log above")
+    await supervisor.run_successors(site.channel, exit_status)
+
+
+async def _run_api(site: SiteServer, api: ApiServer) -> None:
+    """Listen once the worker has loaded the stores, and then follow the configuration."""
+    watcher = ConfigurationWatcher(api.hold_requests)
+    with watcher.watch_files(site.configuration.directory):
+        await site.worker_started.wait()
+        await site.reload_configuration()
+        await api.start()
+        logger.info("site started", extra={"site_id": site.configuration.site_id})
+        while True:
+            timeout_s = CONFIGURATION_POLL_PERIOD_S if site.loader.is_complete else RETRY_PERIOD_S
+            release_requests = await watcher.wait_for_change(timeout_s)
+            await site.reload_configuration()
+            release_requests()

@@ -1,0 +1,107 @@
+"""Gives the posts of one server their stamps in the order of arrival.
+
+Posts are parsed concurrently, so a large one may reach the store after a correction that its client
+sent upon a timeout. It then gets a stamp just below that of the correction.
+"""
+
+import threading
+from bisect import insort
+from collections import deque
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from splitcast.errors import ReplicaUnavailableError, StorageError
+from splitcast.schema.readings import ReadingParts
+from splitcast.storage.readings.changes import OperationWriter
+from splitcast.storage.readings.operations import OperationResult
+from splitcast.storage.readings.posts import RequestKey, plan_request
+from splitcast.storage.readings.stamps import POST_BIT, STAMP_STEP
+
+MAX_RECORDED_POST_COUNT = 16_384
+MAX_RECORDED_AGE_S = 600
+MAX_STAMP_INCREMENT = 256  # a STAMP_STEP has room for all posts that the queues admit
+
+
+class Post(NamedTuple):
+    arrival_time: float  # monotonic, at the server
+    start: int  # the span of its readings
+    end: int
+    detector_ids: frozenset[str]
+
+    def overlaps_post(self, other: "Post") -> bool:
+        has_common_time = self.start < other.end and other.start < self.end
+        return has_common_time and not self.detector_ids.isdisjoint(other.detector_ids)
+
+
+class PostWriter:
+    """Thread-safe."""
+
+    def __init__(self, writer: OperationWriter, interval_s: int) -> None:
+        self._writer, self._interval_s = writer, interval_s
+        self._condition = threading.Condition()
+        self._committing_posts: list[Post] = []
+        self._stored_posts: deque[tuple[float, int]] = deque()  # arrival time and stamp
+        self._forgotten_time = -float("inf")  # of the last arrival whose stamp is not recorded
+
+    def store_post(
+        self, contents: list[ReadingParts], key: RequestKey | None, arrival_time: float
+    ) -> OperationResult:
+        blocks = [item.block for item in contents]
+        post = Post(
+            arrival_time,
+            min((block.timestamps.item(0) for block in blocks), default=0),
+            max((block.timestamps.item(-1) for block in blocks), default=0) + self._interval_s,
+            frozenset().union(*(block.detector_ids for block in blocks)),
+        )
+        first, *others = plan_request(contents, key)
+        with self._exclude_overlapping_posts(post) as stamp:
+            try:
+                result = self._writer(replace(first, stamp=stamp))
+            except StorageError:  # it may be stored all the same, with an unknown stamp
+                with self._condition:
+                    self._forgotten_time = max(self._forgotten_time, arrival_time)
+                raise
+            if result.stamp:
+                with self._condition:
+                    self._record_stamp(post, result.stamp)
+        if result.is_conflict:
+            return result
+        # The others get the same stamp, and the sum of all results.
+        results = [result, *map(self._writer, others)]
+        return replace(results[-1], is_superseded=any(item.is_superseded for item in results))
+
+    @contextmanager
+    def _exclude_overlapping_posts(self, post: Post) -> Iterator[int]:
+        with self._condition:
+            self._condition.wait_for(
+                lambda: not any(map(post.overlaps_post, self._committing_posts))
+            )
+            stamp = self._select_stamp(post)
+            self._committing_posts.append(post)
+        try:
+            yield stamp
+        finally:
+            with self._condition:
+                self._committing_posts.remove(post)
+                self._condition.notify_all()
+
+    def _select_stamp(self, post: Post) -> int:
+        """Return 0 unless a post that arrived later has been stored."""
+        if post.arrival_time < self._forgotten_time:
+            raise ReplicaUnavailableError("later posts were stored first; repeat the request")
+        if not self._stored_posts or self._stored_posts[-1][0] <= post.arrival_time:
+            return 0
+        upper = min(stamp for time, stamp in self._stored_posts if time > post.arrival_time)
+        previous_step = (upper - POST_BIT - 1) // STAMP_STEP * STAMP_STEP + POST_BIT
+        lower = max([previous_step, *(stamp for _, stamp in self._stored_posts if stamp < upper)])
+        return lower + min((upper - lower) // 2, MAX_STAMP_INCREMENT)
+
+    def _record_stamp(self, post: Post, stamp: int) -> None:
+        posts = self._stored_posts
+        insort(posts, (post.arrival_time, stamp))
+        oldest_time = post.arrival_time - MAX_RECORDED_AGE_S
+        while len(posts) > MAX_RECORDED_POST_COUNT or posts[0][0] < oldest_time:
+            self._forgotten_time = max(self._forgotten_time, posts.popleft()[0])

@@ -1,0 +1,94 @@
+"""Plans a post as operations of bounded size. Between two of them, the live feed can write."""
+
+import secrets
+from collections.abc import Iterable, Iterator
+from itertools import compress
+from typing import NamedTuple
+
+import numpy as np
+import xxhash
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from splitcast.schema.readings import ReadingBlock, ReadingParts, select_detectors
+from splitcast.storage.readings.changes import plan_post
+from splitcast.storage.readings.chunks import EMPTY_BLOCK, find_readings, merge_blocks, select_rows
+from splitcast.storage.readings.layers import WHOLE_INTERVALS
+from splitcast.storage.readings.operations import StoreReadings
+from splitcast.storage.readings.store import MAX_READINGS_PER_TRANSACTION
+
+MAX_OPERATION_ROW_COUNT = 2880
+
+
+class RequestKey(NamedTuple):
+    """What identifies the attempts of a post that has an Idempotency-Key."""
+
+    request_id: str
+    former_request_id: str = ""  # see StoreReadings
+
+
+def split_contents(
+    contents: Iterable[ReadingBlock | ReadingParts], interval_s: int
+) -> Iterator[ReadingParts]:
+    """Yield matrices that fit into an operation. Whole intervals get the period_s 0."""
+    for content in contents:
+        if isinstance(content, ReadingBlock):
+            content = ReadingParts(WHOLE_INTERVALS, content)
+        block, times, start = content.block, content.block.timestamps, 0
+        row_count = MAX_READINGS_PER_TRANSACTION // len(block.detector_ids)
+        row_count = min(max(row_count, 1), MAX_OPERATION_ROW_COUNT)
+        while start < len(times):
+            end = start + row_count
+            if end < len(times):  # keep the parts of an interval together, if they fit
+                first_row = int(times.searchsorted(times[end] - times[end] % interval_s))
+                end = first_row if first_row > start else end
+            rows, start = select_rows(block, slice(start, end)), end
+            if not all(is_present := np.count_nonzero(find_readings(rows), axis=0).tolist()):
+                rows = select_detectors(rows, set(compress(rows.detector_ids, is_present)))
+            yield ReadingParts(content.period_s, rows)
+
+
+def plan_request(
+    contents: list[ReadingParts], key: RequestKey | None = None
+) -> list[StoreReadings]:
+    """Return one operation for a live request, and one for each of `contents` for a large one."""
+    row_count = sum(len(item.block.timestamps) for item in contents)
+    detector_count = len({name for item in contents for name in item.block.detector_ids})
+    is_split = (
+        row_count > MAX_OPERATION_ROW_COUNT
+        or row_count * detector_count > MAX_READINGS_PER_TRANSACTION
+    )
+    rows_digest = _compute_rows_digest(contents) if key else ""
+    key = key or RequestKey(secrets.token_hex(16) if is_split else "")
+    return [
+        replace(
+            _plan_operation(group),
+            request_id=key.request_id,
+            former_request_id=key.former_request_id,
+            rows_digest=rows_digest,
+            is_split=is_split,
+            position=position,
+        )
+        for position, group in enumerate([[item] for item in contents] if is_split else [contents])
+    ]
+
+
+def _compute_rows_digest(contents: list[ReadingParts]) -> str:
+    """The digest covers how the rows are split too, since each operation is applied only once."""
+    digest = xxhash.xxh3_128()
+    for item in contents:
+        block, detector_ids = item.block, item.block.detector_ids
+        columns = sorted(range(len(detector_ids)), key=detector_ids.__getitem__)
+        digest.update(msgpack.encode((item.period_s, sorted(detector_ids))))
+        digest.update(block.timestamps.astype("<i8").tobytes())
+        for quantity, values in sorted(block.values.items()):
+            if not np.isnan(values).all():
+                digest.update(quantity.encode())
+                digest.update(np.nan_to_num(values[:, columns], nan=-1).astype("<f4").tobytes())
+    return digest.hexdigest()
+
+
+def _plan_operation(contents: list[ReadingParts]) -> StoreReadings:
+    blocks = [item.block for item in contents if item.period_s == WHOLE_INTERVALS] or [EMPTY_BLOCK]
+    parts = [item for item in contents if item.period_s != WHOLE_INTERVALS]
+    return plan_post(merge_blocks(blocks) if len(blocks) > 1 else blocks[0], parts)

@@ -1,0 +1,468 @@
+"""The records of the reading store, as one transaction sees them.
+
+Readings are grouped into chunks of CHUNK_INTERVALS consecutive intervals, so that a write rewrites
+only the chunks that it touches. All records share one LMDB database and are told apart by key
+prefix. Every value has a checksum.
+
+    c CHUNK_INDEX            the current readings
+    e CHUNK_INDEX            present if the chunk has no imported readings, so that it may expire
+    f CHANGE_ID              a change that can no longer be undone
+    h CHANGE_ID              a change that can be undone
+    l CHUNK_INDEX            the layers of a chunk that has such a change, tombstones or parts
+    m                        the metadata
+    p CHUNK_INDEX PERIOD     parts of intervals, in format 2 only
+    q REQUEST_NUMBER         a request id, to delete the oldest
+    r REQUEST_ID             the result of that request
+    u CHUNK_INDEX NAME       a revision: layers that only an undo reads
+    v VERSION CHUNK_INDEX    one per chunk: the version of its newest write
+
+Format 1 had only c, e, m and v, format 2 no stamps, and format 3 no u. `migration.py` reads the
+first two. The first write marks a store as format 4.
+"""
+
+from collections.abc import Iterator
+from functools import cached_property
+from itertools import chain, takewhile
+from pathlib import Path
+from typing import TypeVar
+
+import lmdb
+from msgspec import Struct, ValidationError, msgpack
+from msgspec.structs import replace
+
+from splitcast.errors import CorruptStoreError, StorageError
+from splitcast.storage.common.checksums import add_checksum, verify_checksum
+from splitcast.storage.readings import migration
+from splitcast.storage.readings.chunks import CHUNK_INTERVALS, Chunk
+from splitcast.storage.readings.layers import (
+    WHOLE_INTERVALS,
+    Layer,
+    combine_layers,
+    has_imported_content,
+)
+from splitcast.storage.readings.operations import Change, FinalChange, RequestRecord
+from splitcast.storage.readings.stamps import STAMP_STEP, has_tombstones
+
+FORMAT_VERSION = 4
+FIRST_STAMPED_FORMAT = 3
+REQUEST_LIMIT = 32_768  # ids that are remembered: 22 days of one request a minute
+REVISION_ID_PREFIX = "p"  # sorts after the ids of all other changes, which are hexadecimal
+
+CHUNK_PREFIX = b"c"
+EXPIRY_PREFIX = b"e"
+FINAL_CHANGE_PREFIX = b"f"
+CHANGE_PREFIX = b"h"
+LAYERS_PREFIX = b"l"
+METADATA_KEY = b"m"
+PARTS_PREFIX = b"p"
+REQUEST_NUMBER_PREFIX = b"q"
+REQUEST_PREFIX = b"r"
+REVISION_PREFIX = b"u"
+VERSION_PREFIX = b"v"
+CONTENT_PREFIXES = (CHUNK_PREFIX, LAYERS_PREFIX, PARTS_PREFIX)
+INTEGER_SIZE = 8
+MIN_INDEX, MAX_INDEX = -(1 << 63), (1 << 63) - 1
+
+Record = TypeVar("Record")
+Named = TypeVar("Named", Change, FinalChange)
+
+
+class Metadata(Struct):
+    format_version: int
+    interval_s: int
+    version: int  # of the newest write of a chunk
+    rewrite_version: int = 0  # of the newest undo, deletion or overwriting import
+    applied_index: int = 0  # in a replicated site's log
+    request_count: int = 0
+    stamp: int = 0  # of the newest operation
+    expiry_end: int = 0  # see ExpireReadings
+    legacy_index: int = 0  # the last applied_index in an earlier format
+    legacy_version: int = 0  # stands for the version of a chunk that was emptied in format 2
+
+
+class _StoredLayer(Struct, array_like=True):
+    change_id: str
+    is_undone: bool
+    imported: bool
+    content_index: int | None  # None stands for the values of the current chunk
+    period_s: int = WHOLE_INTERVALS
+    stamps: list[bytes] = []
+
+
+class StoredLayers(Struct, array_like=True):
+    """Equal contents are stored once, so that a first or repeated import needs no second copy."""
+
+    layers: list[_StoredLayer]
+    contents: list[bytes]
+    # These identify the record without its key. Format 2 lacks them.
+    chunk_index: int | None = None
+    chunk_version: int = 0  # 0 without current readings
+    stamp: int = 0
+
+
+class Revision(Struct, frozen=True):
+    """The layers of one overwriting post in one chunk, or replaced values that an undo may need."""
+
+    chunk_index: int
+    name: str  # that post's change_id, or a stamp
+    layers: list[Layer]
+    stamp: int = 0  # of this record
+
+    def get_key(self) -> bytes:
+        return get_key(REVISION_PREFIX, self.chunk_index) + self.name.encode()
+
+
+class Records:
+    """With `is_read_only`, writes are discarded."""
+
+    def __init__(
+        self, transaction: lmdb.Transaction, directory: Path, interval_s: int, is_read_only: bool
+    ) -> None:
+        self.interval_s = interval_s
+        self.chunk_span_s = interval_s * CHUNK_INTERVALS
+        self.transaction = transaction
+        self.read_count = 0  # of chunks, whose pages are now mapped
+        self.is_read_only = is_read_only
+        self._directory = directory
+        self._has_new_version = False
+
+    @cached_property
+    def metadata(self) -> Metadata:
+        metadata = self._read_record(METADATA_KEY, Metadata)
+        if metadata is None:
+            self.require_consistency(not self.transaction.cursor().first(), "no metadata record")
+            return Metadata(FORMAT_VERSION, self.interval_s, version=0)
+        if metadata.format_version > FORMAT_VERSION or metadata.interval_s != self.interval_s:
+            raise StorageError(
+                f"store {self._directory} has format_version {metadata.format_version} and "
+                f"interval_s {metadata.interval_s}; expected at most {FORMAT_VERSION}, and "
+                f"{self.interval_s}"
+            )
+        if metadata.format_version < FORMAT_VERSION:
+            metadata.legacy_index = metadata.applied_index
+        if metadata.format_version < FIRST_STAMPED_FORMAT:
+            metadata.legacy_version = metadata.rewrite_version
+            metadata.stamp = (metadata.version + 1) * STAMP_STEP
+        return metadata
+
+    def write_metadata(self) -> None:
+        self._write_record(METADATA_KEY, replace(self.metadata, format_version=FORMAT_VERSION))
+
+    def import_metadata(self, metadata: Metadata) -> None:
+        """Begin an empty store with the metadata of another, of any format."""
+        self._write_record(METADATA_KEY, metadata)
+        self.write_metadata()
+
+    def require_consistency(self, condition: object, problem: str = "inconsistent keys") -> None:
+        """Keys have no checksum, but a damaged one no longer matches its counterpart."""
+        if not condition:
+            raise CorruptStoreError(f"store {self._directory} is corrupt: {problem}")
+
+    def list_chunk_indexes(self, start: int | None = None, end: int | None = None) -> list[int]:
+        """Like `list_indexes`, for the chunks with any content."""
+        return sorted({*chain(*(self.list_indexes(key, start, end) for key in CONTENT_PREFIXES))})
+
+    def list_indexes(self, prefix: bytes, start: int | None, end: int | None) -> list[int]:
+        """Return the indexes, among the keys with `prefix`, of the chunks that overlap a span."""
+        return list(map(decode_integer, self._scan_span(prefix, start, end)))
+
+    def list_changed_indexes(self, changed_after: int, start: int | None) -> list[int]:
+        """Return the indexes of the chunks from `start` whose version exceeds `changed_after`."""
+        first = MIN_INDEX if start is None else start // self.chunk_span_s
+        keys = self._scan_keys(VERSION_PREFIX, _encode_integer(changed_after + 1))
+        changed = (decode_integer(key[INTEGER_SIZE:]) for key in keys)
+        indexes = sorted(index for index in changed if index >= first)
+        self.require_consistency(
+            changed_after or indexes == self.list_indexes(CHUNK_PREFIX, start, None)
+        )
+        return indexes
+
+    def read_chunks_backward(self, end: int | None) -> Iterator[Chunk]:
+        """Yield the chunks that begin before `end`, newest first."""
+        index = MAX_INDEX if end is None else (end - 1) // self.chunk_span_s + 1
+        cursor = self.transaction.cursor()
+        if cursor.set_range(get_key(CHUNK_PREFIX, index)):  # the metadata follows all chunks
+            while cursor.prev():
+                yield migration.convert_chunk(self._decode_record(cursor.value(), Chunk))
+
+    def find_latest_chunk_start(self) -> int:
+        """Return 0 without readings. It reads only a key."""
+        cursor = self.transaction.cursor()
+        if not (cursor.set_range(get_key(CHUNK_PREFIX, MAX_INDEX)) and cursor.prev()):
+            return 0
+        return decode_integer(bytes(cursor.key())[1:]) * self.chunk_span_s
+
+    def read_chunk(self, index: int) -> Chunk | None:
+        self.read_count += 1
+        if (chunk := self._read_record(get_key(CHUNK_PREFIX, index), Chunk)) is None:
+            return None
+        self.require_consistency(self.has_key(get_key(VERSION_PREFIX, chunk.version, index)))
+        return migration.convert_chunk(chunk)
+
+    def read_layers(self, index: int, current: Chunk | None) -> list[Layer]:
+        """A chunk without a record of its layers is its only layer."""
+        stored = self._read_record(get_key(LAYERS_PREFIX, index), StoredLayers)
+        if stored:
+            identity = stored.chunk_index, stored.chunk_version
+            expected = index, current.version if current else 0
+            self.require_consistency(identity in (expected, (None, 0)))
+            layers = self.decode_layers(stored, current)
+        else:
+            layers = [Layer("", current)] if current else []
+        for key in self._list_legacy_keys(index):
+            parts = self._read_record(key, migration.LegacyParts)
+            period_s = decode_integer(key[-INTEGER_SIZE:])
+            assert parts
+            self.require_consistency(period_s > 0 and self.interval_s % period_s == 0)
+            converted = migration.convert_parts(parts, period_s, current, layers, self.interval_s)
+            layers = combine_layers([*layers, *converted], self.interval_s)
+        return layers
+
+    def decode_layers(
+        self, stored: StoredLayers, current: Chunk | None, version: int | None = None
+    ) -> list[Layer]:
+        """`version` is that of the current chunk, if that is lost."""
+        contents = [msgpack.decode(content, type=Chunk) for content in stored.contents]
+        layers = []
+        for entry in stored.layers:
+            content = current if entry.content_index is None else contents[entry.content_index]
+            self.require_consistency(content)
+            assert content
+            content = replace(content, imported=entry.imported, stamps=entry.stamps)
+            layers.append(Layer(entry.change_id, content, entry.is_undone, entry.period_s))
+        if stored.chunk_index is not None:
+            return layers
+        version = current.version if current else version or self.metadata.legacy_version
+        layers = migration.convert_layers(layers, version, self.read_change)
+        return combine_layers(layers, self.interval_s)
+
+    def adopt_layer(self, layer: Layer, own_layers: list[Layer]) -> Layer | None:
+        """Give another store's layer the state that its change has in this one."""
+        own = next((item for item in own_layers if item.change_id == layer.change_id), None)
+        if state := own or self.read_change(layer.change_id):
+            return replace(layer, is_undone=state.is_undone)
+        if (self.read_final_change(layer.change_id) or layer).is_undone:
+            return None
+        return replace(layer, change_id="", is_undone=False)
+
+    def write_chunk(
+        self, index: int, previous: Chunk | None, chunk: Chunk | None, layers: list[Layer]
+    ) -> None:
+        """Replace the readings `previous` by `chunk`, which are those of `layers`."""
+        if self.is_read_only:
+            return
+        version = previous.version if previous else 0
+        if (chunk and replace(chunk, version=version)) != previous:
+            self.metadata.version += not self._has_new_version
+            self._has_new_version = True
+            self.transaction.delete(get_key(VERSION_PREFIX, version, index))
+            version = self.metadata.version if chunk else 0
+            record = chunk and replace(chunk, version=version)
+            self._write_record(get_key(CHUNK_PREFIX, index), record)
+            if chunk:
+                self.transaction.put(get_key(VERSION_PREFIX, version, index), b"")
+        if layers and not has_imported_content(layers):
+            self.transaction.put(get_key(EXPIRY_PREFIX, index), b"", overwrite=False)
+        else:
+            self.transaction.delete(get_key(EXPIRY_PREFIX, index))
+        stored = None
+        if any(
+            item.change_id
+            or item.period_s
+            or (item.content is not chunk and has_tombstones(item.content))
+            for item in layers
+        ):
+            entries, contents = _encode_layers(layers, chunk)
+            stored = StoredLayers(entries, contents, index, version, self.metadata.stamp)
+        self._write_record(get_key(LAYERS_PREFIX, index), stored)
+        for key in self._list_legacy_keys(index):
+            self.transaction.delete(key)
+
+    def delete_chunk(self, index: int, chunk: Chunk | None) -> None:
+        """Delete all records of an expired chunk, which no follower of the version holds."""
+        keys = [get_key(prefix, index) for prefix in (CHUNK_PREFIX, EXPIRY_PREFIX, LAYERS_PREFIX)]
+        if chunk:
+            keys.append(get_key(VERSION_PREFIX, chunk.version, index))
+        prefix = get_key(REVISION_PREFIX, index)
+        keys += [prefix + key for key in self._scan_keys(prefix)]
+        for key in (*keys, *self._list_legacy_keys(index)):
+            self._write_record(key, None)
+
+    def list_revision_names(self, index: int) -> list[str]:
+        return [
+            key.decode(errors="replace") for key in self._scan_keys(get_key(REVISION_PREFIX, index))
+        ]
+
+    def read_revisions(self, index: int) -> Iterator[Revision]:
+        prefix = get_key(REVISION_PREFIX, index)
+        for key in list(self._scan_keys(prefix)):
+            revision = self._read_record(prefix + key, Revision)
+            assert revision
+            self.require_consistency(revision.get_key() == prefix + key)
+            yield revision
+
+    def write_revision(self, revision: Revision) -> None:
+        """A revision without layers is deleted."""
+        self._write_record(revision.get_key(), revision if revision.layers else None)
+
+    def read_change(self, change_id: str) -> Change | None:
+        change = self._read_record(CHANGE_PREFIX + change_id.encode(), Change)
+        return change and migration.convert_change(change, self.metadata.legacy_version)
+
+    def write_change(self, change: Change) -> None:
+        self._write_record(
+            CHANGE_PREFIX + change.change_id.encode(), replace(change, stamp=self.metadata.stamp)
+        )
+
+    def list_changes(self, includes_revisions: bool = True) -> list[Change]:
+        """Return the changes, oldest first, including those that `is_listed` hides from users."""
+        changes = (
+            migration.convert_change(change, self.metadata.legacy_version)
+            for change in takewhile(
+                lambda change: includes_revisions or not is_revision_id(change.change_id),
+                self._list_named(CHANGE_PREFIX, Change),
+            )
+        )
+        return sorted(changes, key=lambda change: change.created_at)
+
+    def read_revision_changes(self, first_stamp: int = 0) -> Iterator[Change]:
+        """Yield the changes that have revisions, from `first_stamp` on, oldest first."""
+        return self._list_named(CHANGE_PREFIX, Change, create_revision_id(first_stamp).encode())
+
+    def read_newest_revision_changes(self) -> Iterator[Change]:
+        """Like `read_revision_changes`, newest first."""
+        cursor, prefix = self.transaction.cursor(), CHANGE_PREFIX + REVISION_ID_PREFIX.encode()
+        if cursor.set_range(prefix + b"\xff"):  # the metadata follows all changes
+            while cursor.prev() and bytes(cursor.key()).startswith(prefix):
+                yield self._decode_record(cursor.value(), Change)
+
+    def read_final_change(self, change_id: str) -> FinalChange | None:
+        return self._read_record(FINAL_CHANGE_PREFIX + change_id.encode(), FinalChange)
+
+    def write_final_change(self, change: FinalChange) -> None:
+        self._write_record(CHANGE_PREFIX + change.change_id.encode(), None)
+        if change.is_undone or not is_revision_id(change.change_id):
+            self._write_record(FINAL_CHANGE_PREFIX + change.change_id.encode(), change)
+
+    def list_final_changes(self) -> list[FinalChange]:
+        return list(self._list_named(FINAL_CHANGE_PREFIX, FinalChange))
+
+    def read_request(self, request_id: str) -> RequestRecord | None:
+        key = REQUEST_PREFIX + request_id.encode()
+        # Release 0.4.0 appended the number of each operation to the id of a large post.
+        return self._read_record(key, RequestRecord) or self._read_record(
+            key + b"-0", RequestRecord
+        )
+
+    def write_request(self, request_id: str, request: RequestRecord) -> None:
+        key = REQUEST_PREFIX + request_id.encode()
+        if not self.has_key(key):
+            self.metadata.request_count = number = self.metadata.request_count + 1
+            self._write_record(get_key(REQUEST_NUMBER_PREFIX, number), request_id)
+            oldest_key = get_key(REQUEST_NUMBER_PREFIX, number - REQUEST_LIMIT)
+            if oldest_id := self._read_record(oldest_key, str):
+                self._write_record(oldest_key, None)
+                self._write_record(REQUEST_PREFIX + oldest_id.encode(), None)
+        self._write_record(key, request)
+
+    def read_requests(self) -> Iterator[tuple[str, RequestRecord]]:
+        """Yield each id with its record, oldest first."""
+        for key in self._scan_keys(REQUEST_NUMBER_PREFIX):
+            request_id = self._read_record(REQUEST_NUMBER_PREFIX + key, str) or ""
+            request = self.read_request(request_id)
+            self.require_consistency(request and decode_integer(key) <= self.metadata.request_count)
+            assert request
+            yield request_id, request
+
+    def has_key(self, key: bytes) -> bool:
+        return self.transaction.get(key) is not None
+
+    def count_keys(self, prefix: bytes) -> int:
+        return sum(1 for _ in self._scan_keys(prefix))
+
+    def _list_legacy_keys(self, index: int) -> list[bytes]:
+        prefix = get_key(PARTS_PREFIX, index)
+        return [prefix + key for key in self._scan_keys(prefix)]
+
+    def _list_named(
+        self, prefix: bytes, record_type: type[Named], first: bytes = b""
+    ) -> Iterator[Named]:
+        for key in self._scan_keys(prefix, first):
+            record = self._read_record(prefix + key, record_type)
+            assert record
+            self.require_consistency(record.change_id.encode() == key)
+            yield record
+
+    def _read_record(self, key: bytes, record_type: type[Record]) -> Record | None:
+        value = self.transaction.get(key)
+        return None if value is None else self._decode_record(value, record_type)
+
+    def _decode_record(self, value: bytes | memoryview, record_type: type[Record]) -> Record:
+        try:
+            return msgpack.decode(verify_checksum(value, self._directory), type=record_type)
+        except ValidationError as error:  # a damaged key may have another record's prefix
+            raise CorruptStoreError(f"store {self._directory} is corrupt: {error}") from error
+
+    def _write_record(self, key: bytes, record: object) -> None:
+        """None deletes the record."""
+        if self.is_read_only:
+            return
+        if record is None:
+            self.transaction.delete(key)
+        else:
+            self.transaction.put(key, add_checksum(msgpack.encode(record)))
+
+    def _scan_span(self, prefix: bytes, start: int | None, end: int | None) -> Iterator[bytes]:
+        first = MIN_INDEX if start is None else start // self.chunk_span_s
+        last = MAX_INDEX if end is None else (end - 1) // self.chunk_span_s
+        keys = self._scan_keys(prefix, _encode_integer(first))
+        return takewhile(lambda key: decode_integer(key) <= last, keys)
+
+    def _scan_keys(self, prefix: bytes, first: bytes = b"") -> Iterator[bytes]:
+        """Yield what follows `prefix` in each key, from the key `prefix + first`."""
+        cursor = self.transaction.cursor()
+        if cursor.set_range(prefix + first):
+            for key in map(bytes, cursor.iternext(keys=True, values=False)):
+                if not key.startswith(prefix):
+                    return
+                yield key[len(prefix) :]
+
+
+def _encode_layers(
+    layers: list[Layer], current: Chunk | None
+) -> tuple[list[_StoredLayer], list[bytes]]:
+    current_data = current and _encode_values(current)
+    indexes: dict[bytes, int] = {}
+    entries = []
+    for layer in layers:
+        content, data = layer.content, _encode_values(layer.content)
+        index = None if data == current_data else indexes.setdefault(data, len(indexes))
+        fields = layer.change_id, layer.is_undone, content.imported, index, layer.period_s
+        entries.append(_StoredLayer(*fields, content.stamps))
+    return entries, list(indexes)
+
+
+def _encode_values(chunk: Chunk) -> bytes:
+    return msgpack.encode(replace(chunk, version=0, imported=False, stamps=[]))
+
+
+def create_revision_id(stamp: int) -> str:
+    """The ids sort by time, so that the oldest and the newest changes are found without a scan."""
+    return f"{REVISION_ID_PREFIX}{stamp // STAMP_STEP:012x}"
+
+
+def is_revision_id(change_id: str) -> bool:
+    return change_id.startswith(REVISION_ID_PREFIX)
+
+
+def get_key(prefix: bytes, *integers: int) -> bytes:
+    return prefix + b"".join(map(_encode_integer, integers))
+
+
+def _encode_integer(value: int) -> bytes:
+    """Encode a signed integer so that byte order equals numeric order."""
+    return (int(value) - MIN_INDEX).to_bytes(INTEGER_SIZE, "big")
+
+
+def decode_integer(data: bytes) -> int:
+    return int.from_bytes(data[:INTEGER_SIZE], "big") + MIN_INDEX

@@ -1,0 +1,380 @@
+"""Applies one operation to a reading store's records. It reads no clock and refuses nothing."""
+
+from itertools import count
+
+import xxhash
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from splitcast.storage.readings.chunk_write import ChunkWrite, split_into_layers
+from splitcast.storage.readings.chunks import Chunk, count_differences, create_tombstones
+from splitcast.storage.readings.layers import (
+    BARRIERS,
+    Layer,
+    can_expire,
+    compute_readings,
+    mark_layers,
+    rename_layers,
+)
+from splitcast.storage.readings.operations import (
+    Change,
+    DeleteReadings,
+    ExpireReadings,
+    FinalChange,
+    FinalizeChange,
+    ImportReadings,
+    JoinRepetition,
+    MergeRecords,
+    Operation,
+    OperationResult,
+    RequestRecord,
+    RestoreValues,
+    RevertChange,
+    RevertRepetitions,
+    ShiftStamps,
+    StoreReadings,
+)
+from splitcast.storage.readings.records import (
+    EXPIRY_PREFIX,
+    LAYERS_PREFIX,
+    Records,
+    create_revision_id,
+)
+from splitcast.storage.readings.repetitions import find_replaced_values
+from splitcast.storage.readings.selection import (
+    is_superseded,
+    remove_overwriting_cells,
+    remove_overwriting_parts,
+    remove_written_cells,
+)
+from splitcast.storage.readings.stamps import POST_BIT, compute_next_stamp, set_stamp
+
+
+class StateMachine:
+    """Serves one transaction. Every operation gets the next stamp, even one without an effect."""
+
+    def __init__(self, records: Records) -> None:
+        self._records = records
+        self._metadata, self._interval_s = records.metadata, records.interval_s
+        self.posted_chunks: list[Chunk] = []  # the readings that a StoreReadings may have changed
+
+    def apply_operation(self, operation: Operation) -> OperationResult:
+        self._metadata.stamp = compute_next_stamp(self._metadata.stamp, operation.time)
+        request = self._records.read_request(operation.request_id) if operation.request_id else None
+        if isinstance(operation, StoreReadings):
+            return self._store_readings(operation, request)
+        if request:
+            return request.get_result()
+        match operation:
+            case ImportReadings():
+                result = self._import_readings(operation)
+            case DeleteReadings():
+                result = self._delete_readings(operation)
+            case RevertChange():
+                result = self._revert_change(operation)
+            case RevertRepetitions():
+                result = self._revert_repetitions(operation)
+            case FinalizeChange():
+                result = self._finalize_change(operation)
+            case ExpireReadings():
+                result = self._expire_readings(operation)
+            case MergeRecords() | RestoreValues():
+                result = self._restore_gaps(operation)
+            case JoinRepetition() | ShiftStamps():
+                return OperationResult()
+        if isinstance(operation, MergeRecords) and operation.screening is not None:
+            self._metadata.version += 1
+            self._metadata.rewrite_version = self._metadata.version
+        if isinstance(operation, ImportReadings | DeleteReadings):
+            change = self._records.read_change(operation.change_id)
+            if change and change.is_unfinished == operation.is_last:
+                self._records.write_change(replace(change, is_unfinished=not operation.is_last))
+        if result.overwritten or result.deleted:
+            self._metadata.rewrite_version = self._metadata.version
+        if operation.request_id:
+            self._records.write_request(operation.request_id, RequestRecord().add_result(result))
+        return result
+
+    def _store_readings(
+        self, operation: StoreReadings, earlier: RequestRecord | None
+    ) -> OperationResult:
+        records, request_id = self._records, operation.request_id
+        if not earlier and (earlier := self._read_former_request(operation)):
+            request_id = operation.former_request_id
+        if earlier and earlier.operation_count:
+            if operation.rows_digest != earlier.rows_digest:
+                return OperationResult(is_conflict=True)
+            if operation.position < earlier.operation_count:
+                return self._answer_duplicate(operation, earlier)
+        # Earlier releases recorded neither the rows of a request, nor which of them were stored.
+        is_legacy = (
+            not earlier.operation_count if earlier else operation.legacy_position is not None
+        )
+        request = earlier or RequestRecord(
+            stamp=(operation.stamp or self._metadata.stamp) | POST_BIT,
+            rows_digest=operation.rows_digest,
+        )
+        stamp, writes = request.stamp | POST_BIT, []
+        for index, new_layers in self._split_operation(operation, stamp).items():
+            write = ChunkWrite(records, index, operation.aliases)
+            if earlier and is_legacy:
+                new_layers = remove_written_cells(new_layers, write.layers, stamp)
+            if new_layers:
+                write.set_new_layers(new_layers, stamp)
+                writes.append(write)
+        result = sum(map(ChunkWrite.count_posted_readings, writes), OperationResult())
+        if records.is_read_only:
+            return result
+        self.posted_chunks = list(filter(None, map(ChunkWrite.select_written_readings, writes)))
+        change = self._select_post_change(operation, request, writes, result, is_legacy)
+        if change and change.change_id not in request.change_ids:
+            request = replace(request, change_ids=(*request.change_ids, change.change_id))
+        result = self._commit_writes(writes, change, result, operation.time)
+        if request_id and (writes or earlier):  # a request without rows leaves its key unused
+            request = replace(request, operation_count=0 if is_legacy else operation.position + 1)
+            records.write_request(request_id, request := request.add_result(result))
+            result = request.get_result()
+        return result if earlier or operation.stamp is None else replace(result, stamp=stamp)
+
+    def _read_former_request(self, operation: StoreReadings) -> RequestRecord | None:
+        """Release 0.5.0 recorded no stamp, and each operation of a split post as ID-POSITION."""
+        read_request, former_id = self._records.read_request, operation.former_request_id
+        request = read_request(former_id) if former_id else None
+        if request and not request.stamp and operation.position:
+            return request if read_request(f"{former_id}-{operation.position}") else None
+        return request
+
+    def _answer_duplicate(self, operation: StoreReadings, first: RequestRecord) -> OperationResult:
+        for index, layers in self._split_operation(operation, first.stamp).items():
+            write, interval_s = (
+                ChunkWrite(self._records, index, operation.aliases),
+                self._interval_s,
+            )
+            if any(
+                is_superseded(each, write.layers, write.previous, interval_s) for each in layers
+            ):
+                return replace(first.get_result(), is_superseded=True)
+        return first.get_result()
+
+    def _import_readings(self, operation: ImportReadings) -> OperationResult:
+        stamp, writes, kept_count = self._metadata.stamp, [], 0
+        for index, new_layers in self._split_operation(operation, stamp).items():
+            write = ChunkWrite(self._records, index, operation.aliases)
+            if not operation.overwrite:
+                others = [item for item in write.layers if item.change_id != operation.change_id]
+                new_layers, conflict_count = remove_overwriting_cells(
+                    new_layers, others, self._records.interval_s
+                )
+                kept_count += 0 if operation.parts else conflict_count  # their sums are counted
+                if operation.parts and others:
+                    new_layers, conflict_count = remove_overwriting_parts(
+                        new_layers, others, self._records.interval_s
+                    )
+                    kept_count += conflict_count
+            if new_layers:
+                write.set_new_layers(new_layers, stamp)
+                writes.append(write)
+        return self._extend_change(operation, writes) + OperationResult(kept=kept_count)
+
+    def _delete_readings(self, operation: DeleteReadings) -> OperationResult:
+        records, span, stamp = self._records, (operation.start, operation.end), self._metadata.stamp
+        writes, pending_count = [], 0
+        for index in records.list_chunk_indexes(*span):
+            write = ChunkWrite(records, index, operation.aliases)
+            # Hidden readings get tombstones too, or undoing another change would reveal them.
+            extent = mark_layers(write.layers, records.interval_s)
+            if content := create_tombstones(extent, *span, operation.detector_ids):
+                new_layers = [Layer("", set_stamp(content, stamp))]
+                # A delayed post may add older parts to a chunk that has none yet.
+                new_layers.append(replace(new_layers[0], period_s=BARRIERS))
+                if any(layer.period_s > 0 for layer in write.layers):
+                    pending_count += write.count_unsummed_intervals(content.get_block())
+                write.set_new_layers(new_layers, stamp)
+                writes.append(write)
+        pending = OperationResult(pending_intervals=pending_count)
+        return self._extend_change(operation, writes) + pending
+
+    def _revert_change(self, operation: RevertChange) -> OperationResult:
+        change_ids, is_undone = set(operation.get_change_ids()), operation.is_undone
+
+        def revert_layers(layers: list[Layer]) -> list[Layer]:
+            return [
+                replace(layer, is_undone=is_undone) if layer.change_id in change_ids else layer
+                for layer in layers
+            ]
+
+        result = OperationResult(change_id=operation.change_id)
+        for write in self._read_change_chunks(operation):
+            result += write.transform_layers(revert_layers)
+        for change in filter(None, map(self._records.read_change, operation.get_change_ids())):
+            change.direction_count += change.direction_count % 2 != is_undone
+            change.reversal_stamp = self._metadata.stamp
+            if operation.end >= change.end:  # the last operation of the sequence
+                change.is_undone = is_undone
+            self._records.write_change(change)
+        return result
+
+    def _revert_repetitions(self, operation: RevertRepetitions) -> OperationResult:
+        change_ids, stamp = set(operation.get_change_ids()), self._metadata.stamp
+        writes, repeated_count = [], 0
+        for write in self._read_change_chunks(operation):
+            layers = write.read_all_layers()
+            if content := find_replaced_values(layers, change_ids, self._interval_s):
+                write.set_new_layers([Layer("", set_stamp(content, stamp))], stamp)
+                writes.append(write)
+                repeated_count += count_differences(None, content).added
+        return replace(self._extend_change(operation, writes), overwritten=repeated_count)
+
+    def _finalize_change(self, operation: FinalizeChange) -> OperationResult:
+        change_ids = set(operation.get_change_ids())
+
+        def finalize_layers(layers: list[Layer]) -> list[Layer]:
+            return [
+                replace(layer, change_id="") if layer.change_id in change_ids else layer
+                for layer in layers
+                if not (layer.change_id in change_ids and layer.is_undone)
+            ]
+
+        for write in self._read_change_chunks(operation):
+            write.transform_layers(finalize_layers)
+        for change in filter(None, map(self._records.read_change, operation.get_change_ids())):
+            if operation.end >= change.end:
+                self._records.write_final_change(FinalChange(change.change_id, change.is_undone))
+        return OperationResult()
+
+    def _expire_readings(self, operation: ExpireReadings) -> OperationResult:
+        self._metadata.expiry_end = operation.expiry_end
+        for index in self._records.list_indexes(EXPIRY_PREFIX, operation.start, operation.end):
+            chunk = self._records.read_chunk(index)
+            if can_expire(self._records.read_layers(index, chunk)):
+                self._records.delete_chunk(index, chunk)
+        return OperationResult()
+
+    def _restore_gaps(self, operation: MergeRecords | RestoreValues) -> OperationResult:
+        """Add the readings of a backup to the cells that were never written."""
+        stamp, writes = self._metadata.stamp, []
+        for index, data in operation.layers.items():
+            write = ChunkWrite(self._records, index, operation.aliases)
+            saved_layers = rename_layers(msgpack.decode(data, type=list[Layer]), operation.aliases)
+            if saved := compute_readings(saved_layers, self._interval_s):
+                layers = [*write.layers, *([Layer("", write.previous)] if write.previous else [])]
+                if gaps := remove_written_cells([Layer("", set_stamp(saved, stamp))], layers, 0):
+                    write.set_new_layers(gaps, stamp)
+                    writes.append(write)
+        return self._commit_writes(writes, None, _count_writes(writes), operation.time)
+
+    def _split_operation(
+        self, operation: StoreReadings | ImportReadings, stamp: int
+    ) -> dict[int, list[Layer]]:
+        return split_into_layers(
+            operation.block, operation.parts, operation.imported, stamp, self._records.chunk_span_s
+        )
+
+    def _extend_change(
+        self,
+        operation: ImportReadings | DeleteReadings | RevertRepetitions,
+        writes: list[ChunkWrite],
+    ) -> OperationResult:
+        if not writes:
+            return OperationResult()
+        start, end = _get_span(writes)
+        change_id = getattr(operation, "new_change_id", operation.change_id)
+        change = self._records.read_change(change_id) or Change(
+            change_id=change_id,
+            kind="delete" if isinstance(operation, DeleteReadings) else "import",
+            description=operation.description,
+            selection_digest=getattr(operation, "selection_digest", ""),
+            created_at=operation.time,
+            updated_at=operation.time,
+            start=start,
+            end=end,
+        )
+        return self._commit_writes(writes, change, _count_writes(writes), operation.time)
+
+    def _select_post_change(
+        self,
+        operation: StoreReadings,
+        request: RequestRecord,
+        writes: list[ChunkWrite],
+        result: OperationResult,
+        is_legacy: bool,
+    ) -> Change | None:
+        """A split post needs a change from its first addition or part: the rest may overwrite.
+
+        It extends no change that was ever reverted, since a reversal may be in progress.
+        A delayed post may replace a value beneath a later write, which `overwritten` omits.
+        """
+        is_delayed, now = request.stamp < self._metadata.stamp, operation.time
+        is_listed = bool(result.overwritten) or (
+            is_delayed and any(map(ChunkWrite.is_superseded, writes))
+        )
+        for change in map(self._records.read_change, request.change_ids if writes else ()):
+            if change and not change.reversal_stamp:
+                change.is_listed |= is_listed
+                return change
+        if not (is_listed or (operation.is_split and (result.added or operation.parts))):
+            return None
+        # A revision holds one operation. A logged undo refers to the id that release 0.6.0 chose.
+        if operation.is_split or is_legacy:
+            change_id = self._create_change_id(now)
+        else:
+            change_id = create_revision_id(self._metadata.stamp)
+        start, end = _get_span(writes)
+        return Change(
+            change_id=change_id,
+            kind="post",
+            description="POST /v1/readings",
+            created_at=now,
+            updated_at=now,
+            start=start,
+            end=end,
+            is_listed=is_listed,
+        )
+
+    def _create_change_id(self, now: float) -> str:
+        records, seed = self._records, b"%d %f" % (self._metadata.stamp, now)
+        ids = (xxhash.xxh32_hexdigest(seed, number) for number in count())
+        return next(
+            key for key in ids if not (records.read_change(key) or records.read_final_change(key))
+        )
+
+    def _commit_writes(
+        self, writes: list[ChunkWrite], change: Change | None, result: OperationResult, now: float
+    ) -> OperationResult:
+        if self._records.is_read_only:
+            return result
+        if change:
+            latest_start = self._records.find_latest_chunk_start()
+            change.latest_chunk_start = max(change.latest_chunk_start, latest_start)
+        for write in writes:
+            change_id, is_post = (
+                (change.change_id, change.kind == "post") if change else ("", False)
+            )
+            write.commit_layers(change_id, is_post)
+        if change is None:
+            return result
+        start, end = _get_span(writes)
+        change.start, change.end = min(change.start, start), max(change.end, end)
+        change.added += result.added
+        change.overwritten += result.overwritten
+        change.deleted += result.deleted
+        change.is_undone = False
+        change.updated_at = max(change.updated_at, now)
+        self._records.write_change(change)
+        return replace(result, change_id=change.change_id) if change.is_listed else result
+
+    def _read_change_chunks(
+        self, operation: RevertChange | RevertRepetitions | FinalizeChange
+    ) -> list[ChunkWrite]:
+        indexes = self._records.list_indexes(LAYERS_PREFIX, operation.start, operation.end)
+        writes = (ChunkWrite(self._records, index, operation.aliases) for index in indexes)
+        change_ids = set(operation.get_change_ids())
+        return [write for write in writes if write.has_change(change_ids)]
+
+
+def _get_span(writes: list[ChunkWrite]) -> tuple[int, int]:
+    return writes[0].get_span()[0], writes[-1].get_span()[1]
+
+
+def _count_writes(writes: list[ChunkWrite]) -> OperationResult:
+    return sum(map(ChunkWrite.count_readings, writes), OperationResult())

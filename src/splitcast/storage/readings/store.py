@@ -1,0 +1,300 @@
+"""The durable store of a site's readings. `records.py` describes its format."""
+
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from splitcast.errors import StorageError
+from splitcast.schema.readings import ReadingBlock
+from splitcast.storage.common.environment import Environment
+from splitcast.storage.readings.chunks import (
+    CHUNK_INTERVALS,
+    Chunk,
+    merge_chunks,
+    select_rows,
+    split_block,
+)
+from splitcast.storage.readings.layers import has_imported_content
+from splitcast.storage.readings.operations import (
+    Change,
+    MergeRecords,
+    Operation,
+    OperationResult,
+    StoreReadings,
+)
+from splitcast.storage.readings.records import (
+    CONTENT_PREFIXES,
+    EXPIRY_PREFIX,
+    METADATA_KEY,
+    VERSION_PREFIX,
+    Metadata,
+    Records,
+    get_key,
+)
+from splitcast.storage.readings.state_machine import StateMachine
+from splitcast.system.files import PRIVATE_MODE, replace_file
+
+MAP_SIZE = 64 << 30
+MAX_CHUNKS_PER_TRANSACTION = 45  # one day of 1-minute readings
+MAX_READINGS_PER_TRANSACTION = 350_000  # 4.2 MB with three quantities
+MAX_MAPPED_CHUNK_COUNT = 16
+RESTORED_SCREENING_FILE = "screening-restored.msgpack"  # the next history starts with it
+
+
+class _Summary(NamedTuple):
+    """What a site polls for, valid until the next commit of any process."""
+
+    commit_id: int
+    metadata: Metadata
+    latest_timestamp: int | None
+    last_write: Chunk | None = None  # all that the newest version changed, if this process wrote it
+
+
+class ReadingStore:
+    """Thread-safe. Several processes may open the same store, each of them once."""
+
+    def __init__(
+        self,
+        state_directory: Path,
+        interval_s: int,
+        exclusive_reads: bool = False,
+        allows_read_only: bool = False,
+    ) -> None:
+        self._directory = state_directory / "readings"
+        self.interval_s = interval_s
+        self.chunk_span_s = interval_s * CHUNK_INTERVALS
+        self.environment = Environment(
+            self._directory,
+            MAP_SIZE,
+            exclusive_reads,
+            syncs_marker=True,
+            allows_read_only=allows_read_only,
+        )
+        self._mapped_chunk_count = 0
+        self.written_version = 0  # after this process's last operation, and so durable
+        try:
+            with self.open_records() as records:
+                self._summary = _Summary(-1, records.metadata, None)
+        except StorageError:
+            self.close()
+            raise
+
+    def apply_operation(self, operation: Operation, log_index: int = 0) -> OperationResult:
+        """Apply `operation` in one durable transaction, which also saves a nonzero `log_index`."""
+        if isinstance(operation, MergeRecords) and (
+            operation.screening or operation.screening_part
+        ):
+            self._write_restored_screening(operation)
+        with self.open_records(is_read_only=False) as records:
+            state_machine = StateMachine(records)
+            result = state_machine.apply_operation(operation)
+            records.metadata.applied_index = log_index or records.metadata.applied_index
+            records.write_metadata()
+            commit_id, summary = records.transaction.id(), self._summary
+        self.written_version = records.metadata.version
+        posted = state_machine.posted_chunks
+        is_next = (commit_id, self.written_version) == (
+            summary.commit_id + 1,
+            summary.metadata.version + 1,
+        )
+        if posted and is_next and summary.latest_timestamp:
+            write = merge_chunks(posted) if len(posted) > 1 else posted[0]
+            latest_timestamp = max(summary.latest_timestamp, write.get_last_timestamp())
+            self._summary = _Summary(commit_id, records.metadata, latest_timestamp, write)
+        return result
+
+    def _write_restored_screening(self, operation: MergeRecords) -> None:
+        path = self._directory.with_name(RESTORED_SCREENING_FILE)
+        indexes = range(operation.screening_index + 1)
+        *earlier_paths, part_path = [path.with_suffix(f".part{index}") for index in indexes]
+        try:
+            if not operation.screening:
+                replace_file(part_path, operation.screening_part, PRIVATE_MODE)
+            elif all(map(Path.exists, earlier_paths)):  # not in a repetition of the last part
+                content = b"".join([*map(Path.read_bytes, earlier_paths), operation.screening])
+                replace_file(path, content, PRIVATE_MODE)
+                for earlier_path in earlier_paths:
+                    earlier_path.unlink()
+        except OSError as error:
+            raise StorageError(f"cannot write {path}: {error}") from error
+
+    def preview_operation(self, operation: Operation) -> OperationResult:
+        """Return the counts that `apply_operation` would return now, and change nothing."""
+        with self.open_records() as records:
+            return StateMachine(records).apply_operation(operation)
+
+    def write_block(self, block: ReadingBlock, imported: bool) -> None:
+        """Merge `block` into this store alone, as posted readings. Repeating it is safe."""
+        for part in split_block(block, self.get_transaction_span_s(len(block.detector_ids))):
+            self.apply_operation(StoreReadings(time=time.time(), block=part, imported=imported))
+
+    def get_transaction_span_s(self, detector_count: int) -> int:
+        """Return a span of whole chunks that is small enough not to delay other writers."""
+        chunk_count = MAX_READINGS_PER_TRANSACTION // (CHUNK_INTERVALS * max(detector_count, 1))
+        return self.chunk_span_s * min(max(chunk_count, 1), MAX_CHUNKS_PER_TRANSACTION)
+
+    def get_version(self) -> int:
+        """Return a counter that every write increases, in any process. An empty store has 0."""
+        return self._get_summary().metadata.version
+
+    def get_rewrite_version(self) -> int:
+        """Return the newest version that a follower cannot reach by merging blocks."""
+        return self._get_summary().metadata.rewrite_version
+
+    def get_legacy_rewrite_version(self) -> int:
+        """Return the last rewrite version before the migration from format 2, or 0."""
+        return self._get_summary().metadata.legacy_version
+
+    def get_write(self, version: int) -> Chunk | None:
+        """Return all that `version` changed, if it is the newest and a post to this process."""
+        summary = self._summary  # a new one could wait for another process's transaction
+        is_current = summary.commit_id == self.environment.get_commit_id()
+        return summary.last_write if is_current and summary.metadata.version == version else None
+
+    def get_applied_index(self) -> int:
+        return self._get_summary().metadata.applied_index
+
+    def get_legacy_index(self) -> int:
+        """Return the last log index that an earlier release applied, with its own semantics."""
+        return self._get_summary().metadata.legacy_index
+
+    def get_latest_timestamp(self, end: int | None = None) -> int | None:
+        """Return the newest timestamp, among those before `end` if it is given."""
+        latest_timestamp = self._get_summary().latest_timestamp
+        if end is None or latest_timestamp is None or latest_timestamp < end:
+            return latest_timestamp
+        with self.open_records() as records:
+            return _find_latest_timestamp(records, end)
+
+    def list_changes(self, includes_revisions: bool = True) -> list[Change]:
+        """Return the changes that can be undone or redone, oldest first."""
+        with self.open_records() as records:
+            return [each for each in records.list_changes(includes_revisions) if each.is_listed]
+
+    def compute_expiry_end(self, retention_days: int) -> int:
+        """Return the time before which posted readings have expired, although some may remain.
+
+        Both the site's last retention pass and this process's clock must say so.
+        """
+        end = int(time.time()) - retention_days * 86_400
+        return min(self._get_summary().metadata.expiry_end, end - end % self.chunk_span_s)
+
+    def read_blocks(
+        self,
+        start: int | None = None,
+        changed_after: int = 0,
+        end: int | None = None,
+        expiry_end: int = 0,
+    ) -> Iterator[ReadingBlock]:
+        """Yield in time order, from `start` to `end`, at least the writes after `changed_after`.
+
+        No transaction stays open between blocks. To follow the store, call get_version first and
+        pass its result as `changed_after` of the next call. The arrays are read-only.
+        `expiry_end` omits the readings that have expired and are not yet deleted.
+        """
+        for chunk in self._read_merged_chunks(start, changed_after, end, expiry_end):
+            block = chunk.get_block()
+            bounds = [-np.inf if start is None else start, np.inf if end is None else end]
+            if bounds[0] <= chunk.get_first_timestamp() and chunk.get_last_timestamp() < bounds[1]:
+                yield block
+            else:
+                block = select_rows(block, slice(*np.searchsorted(block.timestamps, bounds)))
+                if len(block.timestamps):
+                    yield block
+
+    def verify_content(self) -> int:
+        """Check every page and record. Return the number of intervals with readings."""
+        self.environment.verify_structure()
+        with self.open_records() as records:
+            indexes = records.list_chunk_indexes()
+            records.require_consistency(
+                set(indexes).issuperset(records.list_indexes(EXPIRY_PREFIX, None, None))
+            )
+            prefixes = *CONTENT_PREFIXES, EXPIRY_PREFIX, METADATA_KEY, VERSION_PREFIX
+            known_count = sum(map(records.count_keys, prefixes))
+            known_count += len(records.list_changes()) + len(records.list_final_changes())
+            known_count += sum(len(records.list_revision_names(index)) for index in indexes)
+            known_count += 2 * len(dict(records.read_requests()))
+            records.require_consistency(known_count == records.count_keys(b""))
+        for index in indexes:
+            with self.open_records() as records:
+                layers = records.read_layers(index, chunk := records.read_chunk(index))
+                list(records.read_revisions(index))
+                has_expiry_key = records.has_key(get_key(EXPIRY_PREFIX, index))
+                records.require_consistency(
+                    has_expiry_key != chunk.imported
+                    if chunk
+                    else not (has_expiry_key and has_imported_content(layers))
+                )
+        return sum(len(block.timestamps) for block in self.read_blocks())
+
+    @contextmanager
+    def open_records(self, is_read_only: bool = True) -> Iterator[Records]:
+        environment = self.environment
+        with environment.begin_read() if is_read_only else environment.begin_write() as transaction:
+            records = Records(transaction, self._directory, self.interval_s, is_read_only)
+            yield records
+        self._mapped_chunk_count += records.read_count
+        if self._mapped_chunk_count >= MAX_MAPPED_CHUNK_COUNT:
+            self._mapped_chunk_count = 0
+            environment.unmap_pages()
+
+    def install_snapshot(self, data_path: Path) -> None:
+        """Replace the content by a copy of a store that has applied more of the same operations."""
+        self.environment.replace_data(data_path)
+        self._summary = self._summary._replace(commit_id=-1)
+
+    def close(self) -> None:
+        self.environment.close()
+
+    def _get_summary(self) -> _Summary:
+        summary = self._summary
+        if summary.commit_id != self.environment.get_commit_id():
+            with self.open_records() as records:
+                commit_id = self.environment.get_snapshot_id(records.transaction)
+                summary = _Summary(commit_id, records.metadata, _find_latest_timestamp(records))
+            self._summary = summary
+        return summary
+
+    def _read_merged_chunks(
+        self, start: int | None, changed_after: int, end: int | None, expiry_end: int
+    ) -> Iterator[Chunk]:
+        if changed_after and (write := self.get_write(changed_after + 1)):
+            yield write
+            return
+        with self.open_records() as records:
+            indexes = records.list_changed_indexes(changed_after, start)
+        indexes = [index for index in indexes if end is None or index * self.chunk_span_s < end]
+        for offset in range(0, len(indexes), MAX_CHUNKS_PER_TRANSACTION):
+            with self.open_records() as records:
+                batch = indexes[offset : offset + MAX_CHUNKS_PER_TRANSACTION]
+                chunks = [
+                    chunk
+                    for index in batch
+                    if (chunk := records.read_chunk(index))
+                    if not (expiry_end and index * self.chunk_span_s < expiry_end)
+                    or _is_retained(records, index, chunk)
+                ]
+            if chunks:
+                yield merge_chunks(chunks)
+
+
+def _is_retained(records: Records, index: int, chunk: Chunk) -> bool:
+    if chunk.imported:
+        return True
+    change_ids = {layer.change_id for layer in records.read_layers(index, chunk)}
+    changes = map(records.read_change, [*change_ids, *records.list_revision_names(index)])
+    now = time.time()
+    return any(change and not change.is_past_undo_period(now, now) for change in changes)
+
+
+def _find_latest_timestamp(records: Records, end: int | None = None) -> int | None:
+    for chunk in records.read_chunks_backward(end):
+        for timestamp in np.frombuffer(chunk.timestamps, "<i8")[::-1].tolist():
+            if end is None or timestamp < end:
+                return int(timestamp)
+    return None

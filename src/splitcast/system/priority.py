@@ -1,0 +1,103 @@
+"""The kernel's order of a site's work: every server runs before any worker.
+
+A worker's weight is low, and not zero: it is what training keeps under a flood of requests. Weights
+count only within a scheduler group, and Linux makes a group of each session unless control groups
+apply. journal/server-process.md has the measurements.
+"""
+
+import ctypes
+import os
+import random
+import signal
+import struct
+import threading
+import time
+from contextlib import suppress
+from enum import IntEnum
+from pathlib import Path
+
+WORKER_NICE = 10  # a tenth of a server's weight
+MAX_NICE_WORKERS_PER_CPU = 8  # more of them would outweigh a server
+# SCHED_IDLE has a still lower weight. But the kernel then counts a worker's CPU as idle, and wakes
+# servers there although another CPU is free.
+LOWEST_NICE = 19
+AUTOGROUP_RETRY_DELAY_S = 1.0  # without root, all processes together may make 10 changes a second
+PR_SET_PDEATHSIG = 1
+SCHED_SETATTR_NUMBERS = {"x86_64": 314, "aarch64": 274}
+# Since Linux 6.12, a thread that wakes up preempts one that has a longer time slice.
+SERVER_SLICE_NS = 100_000
+# A step, and a post, end before another worker replaces their caches. The shorter slice runs first.
+STEP_SLICE_NS, WORKER_SLICE_NS = 5_000_000, 20_000_000
+SCHED_FLAG_RESET_ON_FORK = 1  # threads started later get the default time slice
+
+_libc = ctypes.CDLL(None)
+
+
+class WorkerPriority(IntEnum):
+    OWN_GROUP = 0  # for a site that was started alone, perhaps beside others in other sessions
+    NICE = 1  # the colocated sites share a session
+    LOWEST = 2  # the same, and they are many
+
+
+def select_worker_priority(colocated_count: int | None) -> WorkerPriority:
+    """`colocated_count` is the number of sites of this site's supervisor, if it has one."""
+    if colocated_count is None:
+        return WorkerPriority.OWN_GROUP
+    is_dense = colocated_count > MAX_NICE_WORKERS_PER_CPU * len(os.sched_getaffinity(0))
+    return WorkerPriority.LOWEST if is_dense else WorkerPriority.NICE
+
+
+def lower_thread_priority(thread_id: int, priority: WorkerPriority) -> None:
+    """The threads that it starts afterwards inherit the priority."""
+    nice = LOWEST_NICE if priority is WorkerPriority.LOWEST else WORKER_NICE
+    with suppress(OSError):  # it has ended, or its priority is lower already
+        os.setpriority(os.PRIO_PROCESS, thread_id, nice)
+    if priority is WorkerPriority.LOWEST:  # with SCHED_BATCH, a waking worker preempts no other
+        _set_scheduling(thread_id, os.SCHED_BATCH, 0, nice, WORKER_SLICE_NS)
+
+
+def lower_own_priority(priority: WorkerPriority) -> None:
+    lower_thread_priority(0, priority)
+    if priority is WorkerPriority.OWN_GROUP:
+        os.setsid()
+        threading.Thread(target=_lower_group_weight, name="priority", daemon=True).start()
+
+
+def prioritize_serving_thread() -> None:
+    """Let the calling thread preempt workers. Its share of the CPU does not change."""
+    policy = os.sched_getscheduler(0)
+    _set_scheduling(0, policy, SCHED_FLAG_RESET_ON_FORK, os.nice(0), SERVER_SLICE_NS)
+
+
+def prioritize_step_thread() -> None:
+    """Among workers of the lowest priority, let the calling thread run before other threads."""
+    if os.sched_getscheduler(0) == os.SCHED_BATCH:
+        _set_scheduling(0, os.SCHED_BATCH, 0, os.nice(0), STEP_SLICE_NS)
+
+
+def read_cpu_wait_s() -> float:
+    """Return how long the calling thread has waited for a CPU, or 0 if the kernel does not tell."""
+    with suppress(OSError), open("/proc/thread-self/schedstat", "rb", buffering=0) as file:
+        return int(file.read(100).split()[1]) / 1e9
+    return 0.0
+
+
+def end_with_parent(parent_pid: int) -> None:
+    _libc.prctl(PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
+    if os.getppid() != parent_pid:
+        os._exit(1)
+
+
+def _set_scheduling(thread_id: int, policy: int, flags: int, nice: int, slice_ns: int) -> None:
+    if number := SCHED_SETATTR_NUMBERS.get(os.uname().machine):
+        layout = struct.Struct("IIQi4xQ16x")  # struct sched_attr
+        _libc.syscall(number, thread_id, layout.pack(layout.size, policy, flags, nice, slice_ns), 0)
+
+
+def _lower_group_weight() -> None:
+    with suppress(OSError):  # the kernel has no such groups
+        while True:
+            with suppress(BlockingIOError):
+                Path("/proc/self/autogroup").write_text(str(WORKER_NICE))
+                return
+            time.sleep(random.uniform(0, AUTOGROUP_RETRY_DELAY_S))

@@ -1,0 +1,101 @@
+"""The worker's thread that follows other processes' changes, and expires readings."""
+
+import os
+import signal
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+
+from splitcast.errors import (
+    CorruptStoreError,
+    ReplicaUnavailableError,
+    StorageError,
+    StoreRemovedError,
+)
+from splitcast.ipc.reconfiguration import report_failure, watch_directory
+from splitcast.schema.problems import Problem
+from splitcast.storage.readings.changes import run_operations
+from splitcast.storage.readings.store import ReadingStore
+from splitcast.worker.monitors.site_monitor import SiteMonitor
+from splitcast.worker.runtime import SiteRuntime
+from splitcast.worker.worker_backend import WorkerBackend
+
+MIN_PERIOD_S = 0.5  # during an import, which changes the store all the time
+MAX_PERIOD_S = 10.0  # without a change
+RETENTION_PERIOD_S = 3600
+READING_STORE_FAILED = Problem(
+    "reading_store_failed", "critical", "reading store failed", "run `splitcast site doctor`"
+)
+
+
+class Maintenance:
+    def __init__(
+        self,
+        backend: WorkerBackend,
+        runtime: SiteRuntime,
+        readings: ReadingStore,
+        monitor: SiteMonitor,
+    ) -> None:
+        self._backend, self._runtime = backend, runtime
+        self._readings, self._monitor = readings, monitor
+        self._retention_time = time.monotonic() + RETENTION_PERIOD_S
+
+    def run_passes(self, failures: dict[str, Problem], after_pass: Callable[[], None]) -> None:
+        """Run forever. A pass can wait for an import's lock.
+
+        All threads must block SIGIO, by which the kernel reports a change of the watched files.
+        """
+        with (
+            watch_directory(self._backend.configuration.directory),
+            watch_directory(self._readings.environment.directory),
+        ):
+            while True:
+                # What a recovery has found is saved soon after the first step.
+                is_serving = self._runtime.engine.publisher.snapshot or not self._runtime.network
+                with report_failure(failures, READING_STORE_FAILED), self._request_repair():
+                    self._run_pass()
+                after_pass()
+                if signal.sigtimedwait(
+                    [signal.SIGIO], MAX_PERIOD_S if is_serving else MIN_PERIOD_S
+                ):
+                    time.sleep(MIN_PERIOD_S)
+                    signal.sigtimedwait([signal.SIGIO], 0)
+
+    def _run_pass(self) -> None:
+        backend, runtime = self._backend, self._runtime
+        runtime.load_readings()
+        backend.screening.apply_annotations()  # which may exclude readings
+        runtime.loader.rebuild_if_outdated()
+        backend.screening.observe_history(backend.get_origin())
+        self._monitor.observe_disk()
+        self._monitor.feed.observe_age(
+            backend.get_origin(), runtime.engine.history.latest_timestamp
+        )
+        if runtime.network:
+            self._monitor.observe_site()
+            if backend.role:
+                backend.role.share_loss()
+            if time.monotonic() >= self._retention_time:
+                self._retention_time = time.monotonic() + RETENTION_PERIOD_S
+                retention_days = backend.configuration.settings.retention_days
+                operations = runtime.loader.plan_retention(retention_days)
+                with suppress(ReplicaUnavailableError):  # the next period repeats it
+                    run_operations(backend.apply_operation, operations)
+
+    @contextmanager
+    def _request_repair(self) -> Iterator[None]:
+        """A replica replaces a corrupt or removed store by the trainer's."""
+        try:
+            yield
+        except CorruptStoreError:
+            self._backend.writer.report_corruption()
+            raise
+        except StoreRemovedError as error:
+            state_directory = self._backend.configuration.state_directory
+            if self._backend.role or not (state_directory / "checkpoints").exists():
+                raise
+            raise StorageError(str(error)) from error  # the site can still train and serve
+
+
+def request_maintenance() -> None:
+    os.kill(os.getpid(), signal.SIGIO)

@@ -1,0 +1,113 @@
+"""Why a neighbor's embedding is missing, in the operator's terms."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from splitcast.schema.problems import Problem, Severity
+from splitcast.schema.status import SiteStatus
+
+
+class Cause(NamedTuple):
+    severity: Severity
+    condition: str
+    remedy: str
+
+
+# By connection state or neighbor state. Neighbors stop and start routinely, so that is "info".
+CAUSES = {
+    "unreachable": Cause(
+        "info",
+        "is unreachable",
+        "check that it is running, its advertised address, and the firewalls",
+    ),
+    "not_approved": Cause(
+        "info",
+        "is blocked or not approved",
+        "approve it with `splitcast site join`, or use `site unblock`",
+    ),
+    "certificate_rejected": Cause(
+        "warning",
+        "and this site do not accept each other's certificates",
+        "both sites must join the same manifest and approve each other",
+    ),
+    "manifest_mismatch": Cause(
+        "warning",
+        "has other region parameters",
+        "both sites must join the same manifest",
+    ),
+    "version_mismatch": Cause(
+        "warning",
+        "runs a release with another wire format",
+        "upgrade the older site; until then both serve without this edge",
+    ),
+    "outdated_epoch": Cause(
+        "warning",
+        "or this site is a replica that was replaced as trainer",
+        "stop the replica that was replaced, or recover the site with a higher epoch",
+    ),
+    "duplicate_identity": Cause(
+        "warning",
+        "or this site runs twice",
+        "two processes use one site's key; stop the copy",
+    ),
+    "layout_mismatch": Cause(
+        "warning",
+        "is not used, because it has other detectors or links for the two sites, "
+        "or another `[model] group_size`",
+        "both sites must join the same manifest, and set the same `group_size`",
+    ),
+    "wall_clock_skew": Cause(
+        "warning",
+        "has a wall clock that differs from the local one by {skew_s} s, more than one interval",
+        "enable NTP on both hosts",
+    ),
+    "clock_ignored": Cause(
+        "warning",
+        "has a region clock that is fast, erratic or out of range",
+        "ask its operator to check the host's clock and to restart the site",
+    ),
+    "silent": Cause("info", "has sent nothing yet", "wait a few seconds"),
+    "recovering": Cause("info", "is connected but not serving yet", "wait, or ask its operator"),
+    "flapping": Cause(
+        "info",
+        "is not used until its embeddings arrive steadily",
+        "give this site more CPU time, or ask its operator: it or its link is slow",
+    ),
+    "stale": Cause(
+        "info",
+        "sends no fresh embedding",
+        "ask its operator: it is paused, overloaded or unable to save steps, or the link is slow; "
+        "it also happens if the region's step period is over 7 minutes",
+    ),
+}
+
+
+def list_neighbor_problems(status: SiteStatus) -> Iterator[Problem]:
+    for neighbor_id, neighbor in status.neighbors.items():
+        cause = neighbor.state if neighbor.connection == "connected" else neighbor.connection
+        if cause in CAUSES:
+            severity, condition, remedy = CAUSES[cause]
+            message = (
+                f"neighbor {neighbor_id} {condition.format(skew_s=neighbor.wall_clock_skew_s)}"
+            )
+            yield Problem(f"neighbor_{cause}", severity, message, remedy, neighbor_id)
+
+
+def list_manifest_problems(status: SiteStatus) -> Iterator[Problem]:
+    """Only a removal is a warning: most revisions concern a few sites, which fail to connect."""
+    own_revision = status.manifest_revision
+    newer = {
+        key: item for key, item in status.neighbors.items() if item.manifest_revision > own_revision
+    }
+    if not newer:
+        return
+    neighbor_id = max(newer, key=lambda key: newer[key].manifest_revision)
+    message = (
+        f"neighbor {neighbor_id} has joined manifest revision "
+        f"{newer[neighbor_id].manifest_revision}, and this site revision {own_revision}"
+    )
+    has_removal = newer[neighbor_id].removal_revision > own_revision
+    if has_removal:
+        message += "; the newer one removes a recipient, which may still get this site's embeddings"
+    remedy = "get the current manifest from its maintainer, and run `splitcast site join`"
+    yield Problem("manifest_outdated", "warning" if has_removal else "info", message, remedy)

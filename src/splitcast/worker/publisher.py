@@ -1,0 +1,79 @@
+"""Writes the worker's state to the record that its server reads."""
+
+import math
+import time
+from collections.abc import Callable
+
+from msgspec import msgpack
+
+from splitcast.ipc.publication import Publication, PublicationEncoder, encode_counters
+from splitcast.ipc.shared_record import SharedRecord
+from splitcast.schema.status import SiteStatus
+from splitcast.system.clocks import read_monotonic
+from splitcast.worker.runtime import SiteRuntime
+
+# Each one tells the server that the worker is not hung. A new reading must be served within 1 s.
+MAX_PUBLICATION_PERIOD_S = 0.75
+# Building the status costs a twentieth of a step. Its counters are published with every step, and
+# the rest when the content, an error or an edge changes, by `expire_status`, and at this period.
+STATUS_PERIOD_S = 10.0
+
+
+class RecordPublisher:
+    def __init__(
+        self, record: SharedRecord, runtime: SiteRuntime, build_status: Callable[[], SiteStatus]
+    ) -> None:
+        self.refresh_time = 0.0  # by which `publish_state` must be called again
+        self._record, self._runtime, self._build_status = record, runtime, build_status
+        self._encoder = PublicationEncoder()
+        self._status, self._status_expiry = b"", 0.0
+        self._status_key: object = None
+
+    def expire_status(self) -> None:
+        """Any thread may call it."""
+        self._status_expiry = 0.0
+
+    def publish_state(self) -> bytes:
+        """Return the encoded Publication."""
+        engine, network, now = self._runtime.engine, self._runtime.network, read_monotonic()
+        publisher, expiry_time = engine.serving_publisher, math.inf
+        forecast = publisher.get_forecast(now, time.time()) if network else None
+        if network and forecast:
+            contents = self._encoder.encode_contents(publisher.get_fallback_forecast(), forecast)
+            expiry_time = publisher.get_expiry_time()
+            edges = [(edge.state, edge.error) for edge in network.edges.values()]
+            revisions = [neighbor.manifest_revision for neighbor in engine.neighbors.values()]
+            # With the strict fallback, a neighbor's freshness need not change the contents.
+            messages = publisher.snapshot.live_messages if publisher.snapshot else []
+            omissions = [message is None for message in messages]
+            status_key = contents, engine, engine.commit_error, edges, revisions, omissions
+            live_steps = {
+                key: neighbor.live_message.step
+                for key, neighbor in engine.neighbors.items()
+                if neighbor.live_message and key not in forecast.neighbor_steps
+            }
+            publication = Publication(
+                *contents,
+                self._encode_status(status_key, now),
+                encode_counters(engine.checkpoint, network.bytes_sent, live_steps),
+                forecast.step,
+                forecast.neighbor_steps,
+                expiry_time,
+                publication_time=now,
+            )
+        else:
+            status = self._encode_status(now if network else engine, now)
+            publication = Publication(status=status, publication_time=now)
+        self.refresh_time = now + MAX_PUBLICATION_PERIOD_S
+        data = msgpack.encode(publication)
+        self._record.write_record(data)
+        if forecast:  # a step can be longer than an interval, so each publication is a candidate
+            self._runtime.detector_flags = forecast.detector_flags
+            self._runtime.record_forecast(lambda: forecast, publisher.get_fallback_forecast)
+        return data
+
+    def _encode_status(self, key: object, now: float) -> bytes:
+        if now >= self._status_expiry or key != self._status_key:
+            self._status_key, self._status_expiry = key, now + STATUS_PERIOD_S
+            self._status = msgpack.encode(self._build_status())
+        return self._status

@@ -1,0 +1,262 @@
+"""Connects the engine to the stores and the network, and replaces it when its settings change."""
+
+import dataclasses
+import logging
+import socket
+import time
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from splitcast.archive.recorder import ForecastRecorder
+from splitcast.engine.checkpoint import PendingStep, SavedState
+from splitcast.engine.engine import Engine, EngineOptions
+from splitcast.engine.model_settings import parse_model_settings
+from splitcast.engine.replay_origin import Origin
+from splitcast.engine.report import build_status
+from splitcast.errors import StorageError
+from splitcast.protocol.clock import compute_phase
+from splitcast.region.manifest import Manifest
+from splitcast.schema.forecast import Forecast
+from splitcast.schema.status import SiteStatus
+from splitcast.settings.site_configuration import SiteConfiguration
+from splitcast.storage.readings.store import ReadingStore
+from splitcast.storage.steps.reserve import release_space, reserve_space
+from splitcast.system.clocks import read_instant, read_monotonic
+from splitcast.system.priority import read_cpu_wait_s
+from splitcast.transport.network import PeerNetwork, open_listener
+from splitcast.worker.fencing import create_incarnation
+from splitcast.worker.history_loader import HistoryLoader, create_history_loader, load_annotations
+
+# At the end of each interval. It must contain a publication, of which there is one per second.
+MIN_RECORDING_WINDOW_S = 3.0
+
+logger = logging.getLogger(__name__)
+
+
+def _get_engine_settings(configuration: SiteConfiguration) -> tuple[object, ...]:
+    """Return the parts of `configuration` whose change requires a new engine."""
+    manifest, settings = configuration.manifest, configuration.settings
+    return (
+        manifest.revision,  # neighbors learn it from the Hello
+        manifest.parameters,
+        manifest.links,
+        manifest.sites[configuration.site_id].neighbors,
+        {site_id: site.detectors for site_id, site in manifest.sites.items()},
+        settings.peer_budget_bytes_per_s,
+        settings.model,
+    )
+
+
+def _get_history_settings(manifest: Manifest, site_id: str) -> tuple[object, ...]:
+    """Return the parts of `manifest` whose change requires a new history."""
+    return manifest.parameters, manifest.sites[site_id].detectors
+
+
+def _build_engine_options(configuration: SiteConfiguration, epoch: int) -> EngineOptions:
+    return EngineOptions(
+        model=parse_model_settings(configuration.settings.model, configuration.directory),
+        strict_fallback=configuration.settings.fallback == "strict",
+        budget_bytes_per_s=configuration.settings.peer_budget_bytes_per_s,
+        epoch=epoch,
+    )
+
+
+class TrainingEndedError(Exception):
+    """This replica is no longer the site's trainer, so nothing of the step may be sent."""
+
+
+class StepStore(Protocol):
+    def load(self) -> SavedState: ...
+
+    def save(self, pending: PendingStep) -> None: ...
+
+
+class SiteRuntime:
+    def __init__(
+        self,
+        configuration: SiteConfiguration,
+        checkpoints: StepStore,
+        readings: ReadingStore,
+        listener: socket.socket | None,
+    ) -> None:
+        """Without `listener` the engine is idle, as on a replica that is not the trainer."""
+        self._checkpoints = checkpoints
+        self._readings = readings
+        self._state_directory = configuration.state_directory
+        self._history_thread = ThreadPoolExecutor(1, "history")
+        self._next_loader: tuple[tuple[object, ...], Future[HistoryLoader]] | None = None
+        # A replaced history is served until the new engine has published a step.
+        self._serving_loader = self.loader = create_history_loader(configuration, self._readings)
+        self.detector_flags: dict[str, list[str]] = {}  # of a recently served forecast
+        self.commit_cpu_wait_s = 0.0  # the part of the commits' time that is not the disk's
+        self.recorder = ForecastRecorder(configuration)
+        if listener is None:  # an idle engine needs no weights file, which this machine may lack
+            settings = replace(
+                configuration.settings, model=configuration.settings.model | {"weights": "joint"}
+            )
+            configuration = dataclasses.replace(configuration, settings=settings)
+        self.engine = self._create_engine(configuration, epoch=0)
+        self._engine_settings = _get_engine_settings(configuration)
+        network = PeerNetwork(self.engine, listener, configuration) if listener else None
+        self.network = network
+        # Handshakes advance during the load, so that it overlaps the recovery's listening time.
+        self.loader.load_changes(
+            lambda: network.poll_connections(read_monotonic()) if network else None
+        )
+        # A live site scores mid-minute: its readings have arrived, and the ingest peak is over.
+        period_s = min(configuration.manifest.parameters.interval_s, 60)
+        self.recording_delay_s = period_s * (0.2 + 0.5 * compute_phase(configuration.site_id))
+
+    def start_training(
+        self, configuration: SiteConfiguration, steps: StepStore, epoch: int
+    ) -> None:
+        """Continue from the last step in `steps`, with a new incarnation and an empty bucket."""
+        self._checkpoints, self._serving_loader = steps, self.loader
+        self.engine = self._create_engine(configuration, epoch)
+        self._engine_settings = _get_engine_settings(configuration)
+        listener = open_listener(configuration.settings)
+        self.network = PeerNetwork(self.engine, listener, configuration)
+
+    def stop_training(self) -> None:
+        network, self.network = self.network, None
+        if network:
+            network.close()
+
+    def reconfigure_peers(self, configuration: SiteConfiguration) -> None:
+        if self.network:
+            self.network.reconfigure(configuration)
+
+    def prepare_history(self, configuration: SiteConfiguration) -> Future[HistoryLoader] | None:
+        """Start to load the new history that `configuration` needs, if any, on another thread."""
+        settings = _get_history_settings(configuration.manifest, configuration.site_id)
+        if settings == _get_history_settings(self.engine.manifest, configuration.site_id):
+            self._next_loader = None
+            return None
+        if self._next_loader is None or self._next_loader[0] != settings:
+            future = self._history_thread.submit(self._load_history, configuration)
+            self._next_loader = settings, future
+        return self._next_loader[1]
+
+    def reconfigure(self, configuration: SiteConfiguration) -> None:
+        previous, manifest = self.engine, configuration.manifest
+        options = _build_engine_options(configuration, previous.options.epoch)
+        self.recorder.configuration = configuration
+        for publisher in (previous.publisher, previous.serving_publisher):
+            publisher.set_strict_fallback(options.strict_fallback, read_instant())
+        if _get_engine_settings(configuration) == self._engine_settings:
+            return
+        loader = self.loader
+        if future := self.prepare_history(configuration):
+            self._next_loader = None
+            loader = future.result()
+            loader.load_changes()
+            load_annotations(loader.history, configuration)
+        loader.history.set_links(manifest.links)
+        engine = previous.create_successor(manifest, loader.history, options, read_instant())
+        if self.network:
+            self.network.replace_engine(engine, configuration)
+        self.engine, self.loader = engine, loader
+        if engine.publisher.snapshot:
+            self._serving_loader = loader
+        self._engine_settings = _get_engine_settings(configuration)
+        logger.info("engine started", extra={"saved_step": engine.checkpoint.step})
+
+    def load_readings(self) -> None:
+        for loader in {self._serving_loader, self.loader}:
+            loader.load_changes()
+
+    def load_recent_write(self) -> bool:
+        return self._serving_loader is self.loader and self.loader.load_recent_write()
+
+    def get_forecast(self) -> Forecast | None:
+        return self.engine.serving_publisher.get_forecast(read_monotonic(), time.time())
+
+    def run_step(self) -> None:
+        engine, network = self.engine, self.network
+        assert network is not None
+        window = network.receive_frames()
+        pending = engine.run_step(read_instant(), window)
+        if pending:
+            start_wait_s = read_cpu_wait_s()
+            self._commit_step(pending)
+            if start_wait_s:  # either read can fail, for example without a free descriptor
+                self.commit_cpu_wait_s += max(read_cpu_wait_s() - start_wait_s, 0.0)
+        network.send_frames()
+        was_serving = engine.serving_publisher.snapshot is not None
+        engine.publish_step()
+        if engine.publisher.snapshot:
+            self._serving_loader = self.loader
+            if not was_serving:
+                logger.info("serving forecasts", extra={"step": engine.checkpoint.step})
+
+    def record_forecast(
+        self,
+        get_forecast: Callable[[], Forecast | None],
+        get_fallback: Callable[[], Forecast],
+    ) -> None:
+        parameters = self.engine.parameters
+        interval_s = parameters.interval_s
+        delay_s = min(self.recording_delay_s, interval_s - MIN_RECORDING_WINDOW_S)
+        is_due = parameters.replay or time.time() % interval_s >= delay_s
+        if (is_due or not self.recorder.has_recorded) and (forecast := get_forecast()):
+            self.detector_flags = forecast.detector_flags
+            if self.network is None:  # a follower hears no neighbor
+                self.engine.serving_publisher.replay_origins.origins = (Origin(forecast.origin),)
+            self.recorder.record_forecast(forecast, self.loader.history, get_fallback)
+
+    def get_status(self) -> SiteStatus:
+        status, network = build_status(self.engine, read_instant()), self.network
+        status.peer_bytes_sent = network.bytes_sent if network else 0
+        status.errors = self.recorder.running_errors
+        for neighbor_id, neighbor in status.neighbors.items():
+            if network is None:
+                neighbor.connection = "unreachable"
+            elif edge := network.edges.get(neighbor_id):
+                neighbor.connection = edge.state
+                neighbor.connection_error = edge.error
+                neighbor.bytes_sent = edge.bytes_sent
+            else:
+                neighbor.connection = "not_approved"
+        return status
+
+    def _load_history(self, configuration: SiteConfiguration) -> HistoryLoader:
+        loader = create_history_loader(configuration, self._readings)
+        loader.load_changes()
+        return loader
+
+    def _create_engine(self, configuration: SiteConfiguration, epoch: int) -> Engine:
+        engine = Engine(
+            configuration.manifest,
+            configuration.site_id,
+            self.loader.history,
+            _build_engine_options(configuration, epoch),
+            self._checkpoints.load(),
+            create_incarnation(configuration.directory, epoch),
+            read_instant(),
+        )
+        logger.info("engine started", extra={"saved_step": engine.checkpoint.step})
+        return engine
+
+    def _commit_step(self, pending: PendingStep) -> None:
+        was_failing = self.engine.commit_error is not None
+        is_first = not self.engine.recovery.has_saved_step
+        try:
+            self._checkpoints.save(pending)
+        except TrainingEndedError:
+            self.engine.abort_step("another replica is the trainer")
+            raise
+        except StorageError as error:
+            self.engine.abort_step(str(error))
+            if is_first:
+                release_space(self._state_directory)
+            if not was_failing:
+                logger.error("training suspended", extra={"cause": str(error)})
+            return
+        self.engine.confirm_step(read_instant())
+        if is_first:
+            reserve_space(self._state_directory, pending.checkpoint)
+        if was_failing:
+            logger.info("training resumed", extra={"step": pending.checkpoint.step})

@@ -1,0 +1,209 @@
+"""A site's worker: it runs the steps, and publishes what the server serves."""
+
+import math
+import os
+import threading
+from contextlib import suppress
+
+from splitcast.errors import InputError, SplitcastError, StorageError
+from splitcast.http.request_parser import Request
+from splitcast.ipc.channel import Channel
+from splitcast.ipc.interfaces import ServerInterface, WorkerInterface
+from splitcast.ipc.reconfiguration import (
+    CONFIGURATION_REJECTED,
+    apply_access_settings,
+    report_failure,
+)
+from splitcast.ipc.shared_record import SharedRecord
+from splitcast.schema.problems import Problem
+from splitcast.schema.status import SiteStatus
+from splitcast.settings.replica_settings import read_replica_settings
+from splitcast.settings.site_configuration import SETTINGS_FILE, SiteConfiguration, read_settings
+from splitcast.storage.readings.store import ReadingStore
+from splitcast.storage.readings.store_format import convert_format
+from splitcast.storage.steps.checkpoints import CheckpointStore
+from splitcast.system.clocks import read_monotonic
+from splitcast.transport.network import open_listener
+from splitcast.worker.fencing import Fence
+from splitcast.worker.maintenance import Maintenance, request_maintenance
+from splitcast.worker.monitors.site_monitor import SiteMonitor
+from splitcast.worker.publisher import RecordPublisher
+from splitcast.worker.runtime import SiteRuntime, TrainingEndedError
+from splitcast.worker.step_role import StartReplica, WorkerParts
+from splitcast.worker.worker_backend import WorkerBackend
+
+RECONFIGURATION_RETRY_PERIOD_S = 10.0
+
+
+class Worker(WorkerInterface):
+    """Owns the stores and the engine. `run_steps` and `maintain_readings` each need a thread."""
+
+    def __init__(
+        self,
+        configuration: SiteConfiguration,
+        channel: Channel,
+        publication_record: SharedRecord,
+        lease_record: SharedRecord,
+        start_replica: StartReplica,
+    ) -> None:
+        self._has_new_configuration = False
+        self._retry_time = math.inf  # of a configuration that could not be applied
+        self._settings_version = self._post_configuration_number = 0
+        self._post_configuration_lock = threading.Lock()
+        self._channel = channel
+        self._lease_record, self._start_replica = lease_record, start_replica
+        self._checkpoints = checkpoints = CheckpointStore(configuration.state_directory)
+        self._readings = ReadingStore(
+            configuration.state_directory,
+            configuration.manifest.parameters.interval_s,
+            exclusive_reads=True,
+        )
+        is_replica = read_replica_settings(configuration.directory) is not None
+        listener = None if is_replica else open_listener(configuration.settings)
+        self._runtime = SiteRuntime(configuration, checkpoints, self._readings, listener)
+        self._backend = WorkerBackend(configuration, channel, self._runtime, self._readings)
+        self._monitor = SiteMonitor(self._runtime, checkpoints, self._readings)
+        self._failures: dict[str, Problem] = {}  # by code
+        self._publisher = RecordPublisher(publication_record, self._runtime, self._build_status)
+        self.recorder = self._runtime.recorder
+        self.is_stopping = False
+        self._fence = Fence(configuration.directory, self._runtime.engine.checkpoint)
+        if is_replica:
+            self._become_replica()
+        else:
+            self._fence.check_mark()
+            with suppress(StorageError):  # a site on a full disk must still start
+                convert_format(self._readings)
+        self._publish_forecast()
+
+    def answer_request(self, request: Request, configuration_number: int) -> bytes:
+        """`configuration_number` counts the changes of the server's configuration."""
+        if self._backend.role is None:
+            self._fence.wait_for_neighbors()
+        with self._post_configuration_lock:
+            if configuration_number > self._post_configuration_number:
+                self._post_configuration_number, self._backend.post_configuration = (
+                    self._channel.call_method(ServerInterface.get_post_configuration)
+                )
+        return self._backend.answer_request(request)
+
+    def request_reconfiguration(self) -> None:
+        """The step thread then fetches the server's configuration, so calls may be reordered."""
+        self._has_new_configuration = True
+        if self._backend.role:
+            self._backend.role.notice_role_change()
+
+    def run_steps(self) -> None:
+        """Run until `is_stopping` is set. Only this thread uses the engine."""
+        while not self.is_stopping:
+            self._follow_configuration()
+            deadline: float | None = math.inf
+            if self._backend.role:
+                deadline = self._backend.role.wait_for_training(
+                    self._backend.configuration, self._publisher.publish_state
+                )
+            if deadline is None or self._runtime.network is None:
+                self._publish_forecast()
+                continue
+            step_time = self._runtime.engine.get_next_step_time()
+            self._runtime.network.poll_connections(
+                min(step_time, deadline, self._publisher.refresh_time)
+            )
+            if self._backend.role is None:
+                self._fence.observe_notices(self._runtime.network.identity.server_names)
+                self._fence.observe_recovery(self._runtime.engine.recovery)
+            if (now := read_monotonic()) >= step_time:
+                self._follow_configuration()
+                self._apply_new_blocks()
+                if self._backend.role is None or self._backend.role.is_trainer:
+                    if self._monitor.save_lost_span() and self._backend.role:
+                        self._backend.role.share_loss()
+                    with suppress(TrainingEndedError):
+                        self._runtime.run_step()
+            if now >= min(step_time, self._publisher.refresh_time):
+                self._publish_forecast()
+        self._runtime.recording_delay_s = 0  # the current origin has been served
+        self._publisher.publish_state()
+
+    def maintain_readings(self) -> None:
+        maintenance = Maintenance(self._backend, self._runtime, self._readings, self._monitor)
+        maintenance.run_passes(self._failures, self._publisher.expire_status)
+
+    def _publish_forecast(self) -> None:
+        data = self._publisher.publish_state()
+        role = self._backend.role
+        if role and role.epoch and self._runtime.engine.serving_publisher.snapshot:
+            role.publish_forecast(role.epoch, data)
+
+    def _build_status(self) -> SiteStatus:
+        status = self._runtime.get_status()
+        status.manifest_revision = self._backend.configuration.manifest.revision
+        status.manifest_digest = self._backend.configuration.manifest_digest
+        self._monitor.extend_status(status)
+        self._backend.screening.extend_status(status)
+        status.add_problems([*self._failures.values(), *self.recorder.list_problems()])
+        return status
+
+    def _follow_configuration(self) -> None:
+        if not self._has_new_configuration and read_monotonic() < self._retry_time:
+            return
+        self._has_new_configuration, self._retry_time = False, math.inf
+        configuration = self._channel.call_method(ServerInterface.get_configuration)
+        self._publisher.expire_status()
+        self._publisher.refresh_time = 0.0  # a blocked neighbor leaves the forecast at once
+        with report_failure(self._failures, CONFIGURATION_REJECTED):
+            if self._backend.role is None and read_replica_settings(configuration.directory):
+                self._become_replica()
+            try:
+                self._runtime.reconfigure_peers(configuration)
+                future = self._runtime.prepare_history(configuration)
+                if future and not future.done():  # steps continue with the previous history
+                    future.add_done_callback(lambda _: self.request_reconfiguration())
+                    configuration = apply_access_settings(
+                        self._backend.configuration, configuration.settings
+                    )
+                else:
+                    self._runtime.reconfigure(configuration)
+                    request_maintenance()  # a new history may lack the last post or annotation
+            except (SplitcastError, OSError):
+                configuration = apply_access_settings(
+                    self._backend.configuration, configuration.settings
+                )
+                self._runtime.reconfigure_peers(configuration)
+                raise
+            finally:
+                self._backend.configuration = configuration
+        if CONFIGURATION_REJECTED.code in self._failures:
+            self._retry_time = read_monotonic() + RECONFIGURATION_RETRY_PERIOD_S
+
+    def _apply_new_blocks(self) -> None:
+        """A block must not wait for the server, which may be paused or have just resumed (P6)."""
+        running = self._backend.configuration
+        if self._backend.role:
+            return  # a replica's blocks are the committed ones
+        with suppress(InputError, OSError):  # the server reports it
+            version = os.stat(f"{running.directory}/{SETTINGS_FILE}").st_ctime_ns
+            if version != self._settings_version:
+                self._settings_version = version
+                edited = apply_access_settings(running, read_settings(running.directory))
+                if running.peers.keys() - edited.peers.keys():
+                    self._runtime.reconfigure_peers(edited)
+
+    def _observe_command(self) -> None:
+        self._backend.start_loading()
+        request_maintenance()
+
+    def _become_replica(self) -> None:
+        parts = WorkerParts(
+            self._channel,
+            self._lease_record,
+            self._runtime,
+            self._checkpoints,
+            self._readings,
+            self._publish_forecast,
+            self._observe_command,
+        )
+        with self._backend.write_lock:
+            role, self._backend.writer = self._start_replica(parts)
+            self._backend.role = role
+        self._backend.switch_interval.add_jobs(1)  # any replicated command may be long

@@ -1,0 +1,165 @@
+"""The worker's side of the API: forwarded requests, and all of its changes of the readings."""
+
+import logging
+import threading
+import time
+from collections.abc import Callable, Iterator, Mapping
+from concurrent import futures
+from contextlib import nullcontext
+from contextvars import ContextVar
+from functools import partial
+
+from msgspec.structs import replace
+
+from splitcast.errors import SplitcastError
+from splitcast.history.history import History
+from splitcast.http.request_parser import Request
+from splitcast.ingest.samples.report import ParsedReadings
+from splitcast.ipc.channel import Channel
+from splitcast.ipc.interfaces import PostObserver, ServerInterface
+from splitcast.schema.readings import ReadingBlock, ReadingParts, resolve_aliases
+from splitcast.settings.annotations import ANNOTATIONS_FILE
+from splitcast.settings.site_configuration import SiteConfiguration
+from splitcast.storage.readings.operations import Operation, OperationResult, StoreReadings
+from splitcast.storage.readings.post_writer import PostWriter
+from splitcast.storage.readings.posts import RequestKey
+from splitcast.storage.readings.store import ReadingStore
+from splitcast.system.tuning import SwitchInterval
+from splitcast.worker.command_writer import CommandWriter, LocalCommandWriter
+from splitcast.worker.endpoints.routes import answer_worker_request
+from splitcast.worker.monitors.screening_monitor import ScreeningMonitor
+from splitcast.worker.period_guard import PeriodGuard
+from splitcast.worker.runtime import SiteRuntime
+from splitcast.worker.screening_file import ScreeningFile
+from splitcast.worker.step_role import StepRole
+
+MIN_PLAUSIBLE_TIMESTAMP = 978_307_200  # 2001; a clock that was reset starts in 1970, 1980 or 2000
+
+LOAD_TIMEOUT_S = 1.0
+MAX_SHORT_POST_BYTES = 32_768  # parsed within a few milliseconds
+# Of this thread's request, until its first write. Its other writes have the stamp of that one.
+_JOB_ID = ContextVar("job_id", default=0)
+
+logger = logging.getLogger(__name__)
+
+
+class WorkerBackend:
+    """The `SiteBackend` of a running site. The threads that answer requests share it."""
+
+    def __init__(
+        self,
+        configuration: SiteConfiguration,
+        channel: Channel,
+        runtime: SiteRuntime,
+        readings: ReadingStore,
+    ) -> None:
+        self.configuration = self.post_configuration = configuration
+        self._channel, self._runtime, self._readings = channel, runtime, readings
+        self.role: StepRole | None = None  # None without replicas
+        self.writer: CommandWriter = LocalCommandWriter(configuration.directory, readings)
+        self.write_lock = threading.Lock()  # no local write is in progress when replication starts
+        update_annotations = partial(self.update_file, ANNOTATIONS_FILE)
+        self._period_guard = PeriodGuard(self.get_history, self.read_blocks, update_annotations)
+        self.switch_interval = SwitchInterval()
+        screening_file = ScreeningFile(configuration.state_directory, readings)
+        self.screening = ScreeningMonitor(configuration.directory, screening_file, self.get_history)
+        self._loading_thread = futures.ThreadPoolExecutor(1, "loading")
+        self._post_writer = PostWriter(self.apply_operation, readings.interval_s)
+
+    def answer_request(self, request: Request) -> bytes:
+        if self.role and request.method in (b"GET", b"HEAD"):
+            self._runtime.load_readings()  # a replica may only now have applied old commands
+        _JOB_ID.set(request.job_id)
+        is_short = request.body and len(request.body) <= MAX_SHORT_POST_BYTES
+        with nullcontext() if is_short else self.switch_interval.shorten_for_job():
+            return answer_worker_request(self, request)
+
+    def get_history(self) -> History:
+        return self._runtime.loader.history
+
+    def read_blocks(self, start: int, end: int) -> Iterator[ReadingBlock]:
+        for block in self._readings.read_blocks(start, end=end):
+            yield resolve_aliases(block, self.configuration.history_aliases)
+
+    def get_origin(self) -> int:
+        return self._runtime.engine.serving_publisher.get_origin(time.time())
+
+    def get_detector_flags(self) -> dict[str, list[str]]:
+        return self._runtime.detector_flags
+
+    def update_file(self, name: str, transform: Callable[[bytes], bytes]) -> None:
+        self.writer.update_file(name, transform, _JOB_ID.get())
+        self.screening.apply_annotations()
+
+    def preview_operation(self, operation: Operation) -> OperationResult:
+        return self._readings.preview_operation(self._add_aliases(operation))
+
+    def observe_post(self, readings: ParsedReadings) -> None:
+        options = readings.list_required_options()
+        if readings.has_unconverted_speeds:
+            self._channel.send_notification(PostObserver.report_unconverted_speeds)
+        try:
+            rows, detector_ids = readings.posted_rows, readings.expected_detectors
+            self._period_guard.observe_post(rows, detector_ids, time.time())
+        except (SplitcastError, OSError) as error:  # the next post repeats it
+            logger.warning("unknown period not recorded", extra={"cause": str(error)})
+            options.append("source_interval")
+        if options:
+            self.report_required_options(options)
+
+    def report_required_options(self, options: list[str]) -> None:
+        self._channel.send_notification(PostObserver.report_required_options, options)
+
+    def count_posted_rows(
+        self, accepted_count: int, rejection_counts: Mapping[str, int], unknown_ids: list[str]
+    ) -> None:
+        self._channel.attach_notification(
+            PostObserver.count_rows, accepted_count, rejection_counts, unknown_ids
+        )
+        latest_reading = self.get_history().latest_timestamp
+        self._channel.attach_notification(ServerInterface.report_latest_reading, latest_reading)
+
+    def store_post(
+        self, contents: list[ReadingParts], key: RequestKey | None, arrival_time: float
+    ) -> OperationResult:
+        result = self._post_writer.store_post(contents, key, arrival_time)
+        if result.overwritten:
+            self._channel.send_notification(PostObserver.count_overwrites, result)
+        for item in contents:
+            if len(times := item.block.timestamps) and times[0] < MIN_PLAUSIBLE_TIMESTAMP:
+                self._channel.send_notification(
+                    PostObserver.report_misdated_readings, int(times[0])
+                )
+        return result
+
+    def apply_operation(self, operation: Operation) -> OperationResult:
+        """Every change that this process makes to the reading store passes through here."""
+        operation = self._add_aliases(operation)
+        with self.write_lock:
+            result = None if self.role else self.writer.apply_operation(operation)
+        if result is None:  # replicated commands wait for their round trips concurrently
+            result = self.writer.apply_operation(operation, _JOB_ID.get())
+        _JOB_ID.set(0)
+        if not self._runtime.load_recent_write():
+            # The loader may be busy with an import, and the readings are durable without it.
+            futures.wait([self._loading_thread.submit(self._runtime.load_readings)], LOAD_TIMEOUT_S)
+        return result
+
+    def start_loading(self) -> None:
+        """The trainer's forecasts need the readings that another replica has confirmed."""
+        if self._runtime.network:
+            self._loading_thread.submit(self._load_changes)
+
+    def _load_changes(self) -> None:
+        if not self._runtime.load_recent_write():
+            self._runtime.load_readings()
+
+    def _add_aliases(self, operation: Operation) -> Operation:
+        """A post gets those of its own detectors only, which keeps a small one small."""
+        if not (isinstance(operation, StoreReadings) and self.post_configuration.detector_aliases):
+            return operation
+        ids = set(operation.block.detector_ids).union(
+            *(item.block.detector_ids for item in operation.parts)
+        )
+        aliases = self.post_configuration.detector_aliases.items()
+        return replace(operation, aliases={alias: key for alias, key in aliases if key in ids})

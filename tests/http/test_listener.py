@@ -1,0 +1,295 @@
+import asyncio
+import errno
+import socket
+import ssl
+import struct
+import threading
+import time
+from contextlib import suppress
+from unittest.mock import Mock
+
+import psutil
+import pytest
+
+from splitcast.http import limits, listener
+from splitcast.server import connection
+from splitcast.system.clocks import read_monotonic
+from tests.support.api import encode_post, encode_request
+from tests.support.cluster import wait_until
+
+HANDSHAKE_RECORD_TYPE = b"\x16"
+
+
+def encode_client_hello():
+    output = ssl.MemoryBIO()
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    with suppress(ssl.SSLWantReadError):
+        context.wrap_bio(ssl.MemoryBIO(), output, server_hostname="localhost").do_handshake()
+    return output.read()
+
+
+def test_only_waiting_clients_get_a_handshake(start_api, monkeypatch):
+    api, client_hello = start_api(https=True), encode_client_hello()
+    contexts = api.server._tls_contexts
+    monkeypatch.setattr(
+        contexts, "select_contexts", create_session := Mock(wraps=contexts.select_contexts)
+    )
+    with api.pause_loop():
+        clients = [api.connect(use_tls=False) for _ in range(100)]
+        for index, client in enumerate(clients):
+            client.socket.sendall(client_hello)
+            if index % 10:
+                client.close()
+    assert [client.socket.recv(1) for client in clients[::10]] == [HANDSHAKE_RECORD_TYPE] * 10
+    assert create_session.call_count == 10
+
+
+def test_request_is_answered_between_queued_handshakes(start_api, monkeypatch):
+    api, client_hello = start_api(https=True), encode_client_hello()
+    client, connection_counts = api.connect(), []
+    assert client.send_request(encode_request()).status == 200
+
+    def get_tags():
+        connection_counts.append(api.server.counters.open_connections)
+        if len(connection_counts) < 10:
+            client.socket.sendall(encode_request())  # arrives in the next loop iteration
+        return None  # the request takes the general path
+
+    monkeypatch.setattr(api.backend, "get_tags", get_tags)
+    with api.pause_loop():
+        for _ in range(50):
+            api.connect(use_tls=False).socket.sendall(client_hello)
+        client.socket.sendall(encode_request())
+    wait_until(lambda: api.server.counters.open_connections == 51 and len(connection_counts) == 10)
+    assert connection_counts[-1] <= 11
+
+
+def test_time_in_the_handshake_queue_does_not_shorten_the_grace_period(start_api, monkeypatch):
+    queue_time_s, take_client = [0.0], listener.HandshakeQueue.take_client
+    for module in (connection, limits):
+        monkeypatch.setattr(module, "read_monotonic", lambda: read_monotonic() + queue_time_s[0])
+
+    def take_client_late(queue):
+        queue_time_s[0] = 10 * limits.FIRST_REQUEST_GRACE_S
+        return take_client(queue)
+
+    monkeypatch.setattr(limits, "FIRST_REQUEST_GRACE_S", 60)
+    api = start_api(https=True, max_connections=2)
+    idle_client = api.connect()
+    assert idle_client.send_request(encode_request()).status == 200
+    monkeypatch.setattr(listener.HandshakeQueue, "take_client", take_client_late)
+    queued_client = api.connect()
+    assert api.send_request(encode_request()).status == 200
+    assert queued_client.send_request(encode_request()).status == 200
+    assert idle_client.read_until_closed() == b""
+
+
+def test_accepting_resumes_after_descriptor_exhaustion(api, monkeypatch, caplog):
+    def fail_accept(_):
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    monkeypatch.setattr(listener, "ACCEPT_RETRY_DELAY_S", 0.01)
+    with monkeypatch.context() as patch:
+        patch.setattr(socket.socket, "accept", fail_accept)
+        client = api.connect()
+        wait_until(lambda: "cannot accept API connections" in caplog.text)
+    assert client.send_request(encode_request()).status == 200
+
+
+def test_reset_connections_leak_no_descriptor(start_api, https):
+    api = start_api(https)
+    assert api.send_request(encode_request()).status == 200
+    descriptor_count = psutil.Process().num_fds()
+    for _ in range(200):
+        client = api.connect(use_tls=False)
+        client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        client.socket.sendall(encode_request())
+        client.close()
+    assert api.send_request(encode_request()).status == 200
+    wait_until(lambda: api.server.counters.open_connections == 2)
+    wait_until(lambda: psutil.Process().num_fds() <= descriptor_count + 2)
+
+
+def test_requests_that_clients_abandoned_during_a_pause_are_not_answered(api):
+    with api.pause_loop():
+        for _ in range(20):
+            client = api.connect()
+            client.socket.sendall(encode_request())
+            client.close()
+        time.sleep(1.1)  # the kernel measures their age
+    assert api.send_request(encode_request()).status == 200
+    assert api.server.counters.get_response_count() == 1
+
+
+@pytest.mark.parametrize(
+    ("is_closed", "pause_s", "expected_status"),
+    [(True, 1.1, 503), (False, 1.1, 200), (True, 0, 200)],
+)
+def test_post_that_its_client_abandoned_during_a_pause_is_not_stored(
+    start_api, monkeypatch, is_closed, pause_s, expected_status
+):
+    if not pause_s:
+        monkeypatch.setattr("splitcast.http.handshake_queue.MIN_ABANDONED_AGE_MS", 60_000)
+        monkeypatch.setattr("splitcast.http.stall_detector.MIN_STALL_S", 60)
+    client = (api := start_api(https=False)).connect()
+    assert client.send_request(encode_request()).status == 200
+    with api.pause_loop():
+        client.socket.sendall(encode_post())
+        if is_closed:
+            client.socket.shutdown(socket.SHUT_WR)
+        time.sleep(pause_s)
+    assert client.read_response().status == expected_status
+    assert api.backend.store_call_count == (expected_status == 200)
+
+
+@pytest.fixture
+def replicated_backend(monkeypatch):
+    monkeypatch.setattr("tests.support.api.FakeBackend.has_replicas", lambda _: True)
+
+
+def test_replica_drops_an_abandoned_post_whose_end_arrives_after_a_short_pause(
+    replicated_backend, api
+):
+    client, post = api.connect(), encode_post()
+    assert client.send_request(encode_request()).status == 200
+    client.socket.sendall(post[:-1])
+    assert api.send_request(encode_request()).status == 200
+    with api.pause_loop():
+        time.sleep(0.25)
+        client.socket.sendall(post[-1:])
+        client.socket.shutdown(socket.SHUT_WR)
+    assert client.read_response().status == 503
+    assert api.backend.store_call_count == 0
+
+
+@pytest.mark.parametrize("is_new_connection", [False, True])
+def test_post_that_timed_out_during_a_short_pause_is_not_stored(
+    replicated_backend, api, monkeypatch, is_new_connection
+):
+    monkeypatch.setattr("splitcast.http.handshake_queue.MIN_ABANDONED_AGE_MS", 60_000)
+    client = api.connect()
+    assert client.send_request(encode_request()).status == 200
+    with api.pause_loop():
+        client = api.connect() if is_new_connection else client
+        client.socket.sendall(encode_post())
+        time.sleep(0.2)  # the client's timeout
+        client.socket.shutdown(socket.SHUT_WR)
+    assert client.read_response().status == 503
+    assert api.backend.store_call_count == 0
+
+
+def test_timeout_of_a_running_post_counts_from_its_arrival_in_the_kernel(api, monkeypatch):
+    monkeypatch.setattr(
+        api.backend, "forward_request", forward := Mock(wraps=api.backend.forward_request)
+    )
+    api.backend.disk_ready.clear()
+    with api.pause_loop():
+        (client := api.connect()).socket.sendall(encode_post())
+        time.sleep(0.2)
+    wait_until(lambda: api.backend.store_call_count)
+    [request] = forward.call_args.args
+    assert not request.is_abandoned()
+    client.socket.shutdown(socket.SHUT_WR)
+    wait_until(lambda: request.is_abandoned() is True)
+
+
+def test_pipelined_post_of_a_client_that_has_timed_out_is_not_stored(replicated_backend, api):
+    client = api.connect()
+    api.backend.disk_ready.clear()
+    client.socket.sendall(2 * encode_post())
+    wait_until(lambda: api.backend.store_call_count)
+    time.sleep(0.2)  # the client's timeout
+    client.socket.shutdown(socket.SHUT_WR)
+    assert api.send_request(encode_request()).status == 200  # the FIN has then arrived
+    api.backend.disk_ready.set()
+    assert [client.read_response().status for _ in range(2)] == [200, 503]
+    assert api.backend.store_call_count == 1
+
+
+def delay_requests(backend, monkeypatch, method_name):
+    """Make `method_name` wait for `disk_ready`. Return an event that its first call sets."""
+    has_started, forward_request = threading.Event(), backend.forward_request
+
+    def wait_for_disk():
+        has_started.set()
+        backend.disk_ready.wait()
+        backend.is_access_current = True
+
+    async def forward_later(request):
+        await asyncio.to_thread(wait_for_disk)
+        return await forward_request(request)
+
+    replacements = {
+        "forward_request": lambda request: asyncio.create_task(forward_later(request)),
+        "wait_for_access": lambda: asyncio.create_task(asyncio.to_thread(wait_for_disk)),
+    }
+    monkeypatch.setattr(backend, method_name, replacements[method_name])
+    backend.is_access_current = method_name != "wait_for_access"
+    backend.disk_ready.clear()
+    return has_started
+
+
+@pytest.mark.parametrize(
+    ("method_name", "first_request", "expected_status"),
+    [
+        ("forward_request", encode_request("/v1/detectors"), 200),
+        ("wait_for_access", encode_request("/v1/status"), 200),
+        ("wait_for_access", encode_post(), 503),
+    ],
+    ids=["get-in-worker", "get-without-lease", "post-without-lease"],
+)
+def test_post_behind_a_request_that_has_timed_out_is_not_stored(
+    replicated_backend, api, monkeypatch, method_name, first_request, expected_status
+):
+    monkeypatch.setattr("splitcast.http.stall_detector.MIN_STALL_S", 60)
+    client, has_started = api.connect(), delay_requests(api.backend, monkeypatch, method_name)
+    client.socket.sendall(first_request + encode_post())
+    assert has_started.wait(30)
+    time.sleep(0.2)  # the client's timeout
+    client.socket.shutdown(socket.SHUT_WR)
+    assert api.send_request(encode_request("/healthz")).status == 200  # the FIN has then arrived
+    api.backend.disk_ready.set()
+    assert [client.read_response().status for _ in range(2)] == [expected_status, 503]
+    assert api.backend.store_call_count == 0
+
+
+@pytest.mark.parametrize(
+    "first_request", [encode_post(), encode_request("/v1/detectors")], ids=["post", "get"]
+)
+def test_half_closed_client_may_pipeline_slow_posts(
+    replicated_backend, start_api, monkeypatch, first_request
+):
+    monkeypatch.setattr("splitcast.http.handshake_queue.MIN_ABANDONED_AGE_MS", 60_000)
+    monkeypatch.setattr("splitcast.http.handshake_queue.MAX_HALF_CLOSE_DELAY_S", 1)
+    monkeypatch.setattr("splitcast.http.stall_detector.MIN_STALL_S", 60)
+    client = (api := start_api(https=False)).connect()
+    delay_requests(api.backend, monkeypatch, "forward_request")
+    client.socket.sendall(first_request + 2 * encode_post(), socket.MSG_MORE)  # with the FIN
+    client.socket.shutdown(socket.SHUT_WR)
+    time.sleep(1.2)
+    api.backend.disk_ready.set()
+    assert [client.read_response().status for _ in range(3)] == [200] * 3
+
+
+@pytest.mark.parametrize("early_end", [0, -2])
+def test_abandoned_post_whose_end_arrives_after_a_pause_is_not_stored(api, early_end):
+    client, post = api.connect(), encode_post()
+    assert client.send_request(encode_request()).status == 200
+    client.socket.sendall(post[:early_end])
+    assert api.send_request(encode_request()).status == 200
+    with api.pause_loop():
+        client.socket.sendall(post[early_end:-1])
+        time.sleep(2.1)
+        client.socket.sendall(post[-1:])
+        client.socket.shutdown(socket.SHUT_WR)
+    assert client.read_response().status == 503
+    assert api.backend.store_call_count == 0
+
+
+def test_burst_of_handshakes_is_not_aborted(start_api):
+    api, client_hello = start_api(https=True), encode_client_hello()
+    clients = [api.connect(use_tls=False) for _ in range(limits.reserve_descriptors(1500) // 2)]
+    for client in clients:
+        client.socket.sendall(client_hello)
+        assert client.socket.recv(1) == HANDSHAKE_RECORD_TYPE
+    assert not api.server.counters.aborts_by_reason

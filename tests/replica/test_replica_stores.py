@@ -1,0 +1,58 @@
+from contextlib import ExitStack, closing
+
+import pytest
+from msgspec import msgpack
+
+from splitcast.engine.checkpoint import AuditRecord, Checkpoint
+from splitcast.errors import CorruptStoreError
+from splitcast.replica.commands import RecordAudit, encode_checkpoint
+from splitcast.replica.stores import TRANSFER_DIRECTORY, StoreAccess
+from splitcast.replication.applier import ApplyEntries, InstallSnapshot
+from splitcast.replication.messages import Entry, Step
+from splitcast.storage.readings.store import ReadingStore
+from splitcast.storage.steps.checkpoints import BASE_KEY, CheckpointStore
+
+
+@pytest.fixture
+def open_stores(tmp_path):
+    def open_stores(name):
+        checkpoints = stack.enter_context(closing(CheckpointStore(tmp_path / name)))
+        readings = stack.enter_context(closing(ReadingStore(tmp_path / name, 60)))
+        return StoreAccess(checkpoints, readings), checkpoints
+
+    with ExitStack() as stack:
+        yield open_stores
+
+
+def build_entry(number, has_step=True):
+    fields = {"model_id": 1, "model_state": {}, "region_time": 0, "wall_time": 0}
+    parts = encode_checkpoint(Checkpoint(step=number, update_count=number, **fields))
+    command = msgpack.encode(RecordAudit(AuditRecord(number, number, 1, 0, [], [])))
+    return Entry(1, command, step=Step(number, b"", parts) if has_step else None)
+
+
+def test_mark_covers_the_audit_records_of_entries_that_have_lost_their_steps(open_stores):
+    access, checkpoints = open_stores("r1")
+    entries = [build_entry(1), build_entry(2, has_step=False), build_entry(3, has_step=False)]
+    for job in (ApplyEntries(1, entries[:2], True), ApplyEntries(3, entries[2:], True)):
+        steps = list(range(1, access.run_job(job).mark.index + 1))
+        assert [record.step for record in checkpoints.read_audit_records()] == steps
+
+
+def test_snapshot_replaces_a_corrupt_checkpoint_store_and_has_the_screening_state(
+    open_stores, tmp_path
+):
+    (source, _), (target, checkpoints) = open_stores("r1"), open_stores("r2")
+    source.run_job(ApplyEntries(1, [build_entry(1), build_entry(2)], True))
+    target.run_job(ApplyEntries(1, [build_entry(1)], True))
+    with checkpoints.environment.begin_write() as transaction:
+        transaction.put(BASE_KEY, bytes(32))
+    with pytest.raises(CorruptStoreError):
+        checkpoints.verify_content()
+    (tmp_path / "r1/screening.msgpack").write_bytes(b"state")
+    source.create_snapshot("snapshot", 2)
+    (tmp_path / "r1" / TRANSFER_DIRECTORY).rename(tmp_path / "r2" / TRANSFER_DIRECTORY)
+    target.run_job(InstallSnapshot("snapshot"))
+    assert (checkpoints.directory / "lock.mdb").exists()  # a start on a full disk needs it
+    assert checkpoints.verify_content() == 2
+    assert (tmp_path / "r2/screening.msgpack").read_bytes() == b"state"

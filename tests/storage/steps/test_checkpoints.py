@@ -1,0 +1,211 @@
+import os
+import random
+import shutil
+from contextlib import closing
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from splitcast.engine.checkpoint import PendingStep, Provenance, SavedState, pack_arrays
+from splitcast.errors import CorruptStoreError, StorageError, StoreRemovedError
+from splitcast.storage.common.checksums import compute_checksum
+from splitcast.storage.steps import checkpoints
+from splitcast.storage.steps.checkpoints import CheckpointStore, initialize_checkpoints
+from splitcast.storage.steps.step_log import LOG_FILE, LOG_MARKER_FILE, LOG_SIZE, PAGE_SIZE
+from tests.support.corruption import build_step
+
+
+def test_provenance_follows_the_life_cycle(tmp_path):
+    with closing(CheckpointStore(tmp_path)) as store:
+        assert store.load() == SavedState(Provenance.LOST)
+    initialize_checkpoints(tmp_path)
+    with closing(CheckpointStore(tmp_path)) as store:
+        assert store.load() == SavedState(Provenance.NEW)
+        store.save(build_step(1))
+    initialize_checkpoints(tmp_path)
+    with closing(CheckpointStore(tmp_path)) as store:
+        assert store.load() == SavedState(Provenance.SAVED, build_step(1).checkpoint)
+        store.mark_restored()
+        assert store.load() == SavedState(Provenance.RESTORED, build_step(1).checkpoint)
+
+
+def test_audit_log_keeps_the_newest_records(tmp_path, monkeypatch):
+    monkeypatch.setattr(checkpoints, "AUDIT_RECORD_LIMIT", 5)
+    with closing(CheckpointStore(tmp_path, max_logged_steps=2)) as store:
+        for step in range(1, 21):
+            store.save(build_step(step))
+        expected = [build_step(step).audit_record for step in range(16, 21)]
+        assert store.read_audit_records() == expected
+        with store.environment.begin_read() as transaction:
+            assert sum(key.startswith(b"audit:") for key, _ in transaction.cursor()) == 5
+
+
+def test_flipped_bit_is_reported_and_the_file_is_kept(tmp_path):
+    with closing(CheckpointStore(tmp_path)) as store:
+        store.save(build_step(1))
+    data_path = tmp_path / "checkpoints" / "data.mdb"
+    data = bytearray(data_path.read_bytes())
+    data[data.index(np.full(64, 1.5, np.float32).tobytes())] ^= 1
+    data_path.write_bytes(data)
+    with closing(CheckpointStore(tmp_path)) as store, pytest.raises(CorruptStoreError):
+        store.load()
+    assert data_path.read_bytes() == data
+
+
+def save_steps(state_directory, steps):
+    with closing(CheckpointStore(state_directory)) as store:
+        for step in steps:
+            store.save(build_step(step))
+
+
+def read_saved_steps(state_directory):
+    """Return the saved step, after checking that it is whole and that no audit record is lost."""
+    with closing(CheckpointStore(state_directory)) as store:
+        checkpoint, records = store.load().checkpoint, store.read_audit_records()
+    step = checkpoint.update_count
+    assert checkpoint == build_step(step).checkpoint
+    assert records == [build_step(number).audit_record for number in range(1, step + 1)]
+    return step
+
+
+def test_every_step_is_resumed_from_the_log_or_the_database(tmp_path):
+    with closing(CheckpointStore(tmp_path / "site", max_logged_steps=31)) as store:
+        for step in range(1, 41):
+            store.save(build_step(step))
+            copy = shutil.copytree(tmp_path / "site", tmp_path / f"copy{step}")
+            assert read_saved_steps(copy) == step
+            save_steps(copy, [step + 1, step + 2])
+            assert read_saved_steps(copy) == step + 2
+        assert store.environment.get_commit_id() == 2
+        store.copy_snapshot(tmp_path / "backup")
+    (tmp_path / "backup/checkpoints" / LOG_FILE).unlink()
+    assert read_saved_steps(tmp_path / "backup") == 40
+
+
+def test_power_loss_during_a_log_write_keeps_the_previous_step(tmp_path):
+    log_path, marker_path = (
+        tmp_path / "checkpoints" / name for name in (LOG_FILE, LOG_MARKER_FILE)
+    )
+    with closing(CheckpointStore(tmp_path)) as store:
+        for step in range(1, 5):
+            store.save(build_step(step))
+        previous, previous_marker = log_path.read_bytes(), marker_path.read_bytes()
+        store.save(build_step(5))
+    current, generator = log_path.read_bytes(), random.Random(0)
+    previous = previous.ljust(len(current), b"\0")
+    for written_share in (0, 0.1, 0.5, 0.9, 0.98, 1) * 3:
+        content = b"".join(
+            (current if generator.random() < written_share else previous)[start : start + 512]
+            for start in range(0, len(current), 512)
+        )
+        log_path.write_bytes(content)
+        marker_path.write_bytes(generator.choice((previous_marker, b"", bytes(17))))
+        assert read_saved_steps(tmp_path) == (5 if content == current else 4)
+
+
+@pytest.mark.parametrize("damage", ["bit", "truncation", "deletion", "old copy"])
+def test_damaged_log_is_reported_until_its_marker_is_deleted(tmp_path, damage):
+    log_path = tmp_path / "checkpoints" / LOG_FILE
+    with closing(CheckpointStore(tmp_path)) as store:
+        for step in range(1, 5):
+            previous = log_path.read_bytes() if step > 2 else b""
+            store.save(build_step(step))
+    content = bytearray(log_path.read_bytes())
+    last_index = len(previous)
+    content[last_index + 50] ^= 1
+    log_path.write_bytes({"bit": content, "old copy": previous}.get(damage, content[:last_index]))
+    if damage == "deletion":
+        log_path.unlink()
+    with pytest.raises(CorruptStoreError, match=f"of 3 confirmed steps.*{LOG_MARKER_FILE}"):
+        read_saved_steps(tmp_path)
+    log_path.with_name(LOG_MARKER_FILE).unlink()
+    assert read_saved_steps(tmp_path) == (1 if damage == "deletion" else 3)
+
+
+@pytest.mark.parametrize("name", [LOG_FILE, "data.mdb"])
+def test_step_is_not_confirmed_after_a_file_is_deleted(tmp_path, name):
+    with closing(CheckpointStore(tmp_path)) as store:
+        store.save(build_step(1))
+        store.save(build_step(2))
+        (store.directory / name).unlink()
+        with pytest.raises(StoreRemovedError):
+            store.save(build_step(3))
+
+
+def test_failed_log_write_and_large_state_go_to_the_database(tmp_path, monkeypatch):
+    with closing(CheckpointStore(tmp_path)) as store:
+        for step in (1, 2, 3):
+            store.save(build_step(step))
+        with monkeypatch.context() as patch, pytest.raises(StorageError, match="incomplete"):
+            patch.setattr(os, "pwrite", lambda *arguments: 0)
+            store.save(build_step(4))
+        store.save(build_step(4))
+        assert store.environment.get_commit_id() == 2
+        arrays = pack_arrays({"weights": np.zeros(LOG_SIZE - 100, np.uint8)})
+        store.save(
+            replace(build_step(5), checkpoint=replace(build_step(5).checkpoint, model_state=arrays))
+        )
+        assert (store.environment.get_commit_id(), store.load().checkpoint.model_state) == (
+            3,
+            arrays,
+        )
+        store.save(build_step(6))
+    assert read_saved_steps(tmp_path) == 6
+
+
+def test_step_without_an_update_writes_one_page_and_has_its_own_audit_record(tmp_path, monkeypatch):
+    update = build_step(2)
+    shed_steps = [
+        PendingStep(
+            replace(update.checkpoint, step=20 + count, shed_count=count),
+            replace(update.audit_record, step=20 + count, shed_count=count),
+        )
+        for count in (1, 2)
+    ]
+    with closing(CheckpointStore(tmp_path)) as store:
+        store.save(build_step(1))
+        store.save(update)
+        monkeypatch.setattr(os, "pwrite", pwrite := Mock(wraps=os.pwrite))
+        for pending in shed_steps:
+            store.save(pending)
+    assert max(len(call.args[1]) for call in pwrite.call_args_list) == PAGE_SIZE
+    with closing(CheckpointStore(tmp_path)) as store:
+        assert store.load().checkpoint == shed_steps[-1].checkpoint
+        assert [record.step for record in store.read_audit_records()] == [10, 20, 21, 22]
+
+
+def test_arrays_that_change_size_or_rest_are_restored_bit_for_bit(tmp_path):
+    generator = np.random.default_rng(0)
+    arrays = {"weights": np.zeros(3000, np.float32), "resting": np.zeros(2000, np.float32)}
+    with closing(CheckpointStore(tmp_path, max_logged_steps=7)) as store:
+        for step in range(1, 20):
+            size = 3000 if step < 12 else 1500
+            arrays["weights"] = generator.integers(0, 2**32, size, np.uint32).view(np.float32)
+            arrays["resting"] += step % 3 == 0
+            checkpoint = replace(build_step(step).checkpoint, model_state=pack_arrays(arrays))
+            store.save(replace(build_step(step), checkpoint=checkpoint))
+            assert store.load().checkpoint == checkpoint
+
+
+def test_log_of_version_1_is_read_and_continued(tmp_path):
+    """Its two slots are written in turn, and each has all records since the base."""
+    log = checkpoints.StepLog(tmp_path / "checkpoints")
+    with closing(CheckpointStore(tmp_path)) as store:
+        for step in (1, 2, 3):
+            store.save(build_step(step))
+        entries = log.read_entries(store._saved.base)
+    slots, records = {}, {}
+    for entry in entries:
+        weights = build_step(entry.number + 1).checkpoint.model_state["weights"]
+        records |= entry.records | {b"model:weights": weights.data}
+        payload = msgpack.encode((1, entry.base, entry.number, records))
+        slots[entry.number % 2] = (
+            compute_checksum(payload) + len(payload).to_bytes(4, "little") + payload
+        )
+    log.path.write_bytes(b"".join(slots[index].ljust(256 << 10, b"\0") for index in (0, 1)))
+    assert read_saved_steps(tmp_path) == 3
+    save_steps(tmp_path, [4, 5, 6])
+    assert read_saved_steps(tmp_path) == 6

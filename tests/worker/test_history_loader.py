@@ -1,0 +1,87 @@
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from functools import partial
+
+import numpy as np
+import pytest
+
+from splitcast.history.history import History
+from splitcast.schema.readings import ReadingBlock
+from splitcast.storage.readings.changes import run_operations
+from splitcast.storage.readings.operations import StoreReadings
+from splitcast.storage.readings.store import ReadingStore
+from splitcast.worker.history_loader import HistoryLoader
+from tests.support.readings import START, create_block, create_parameters, get_cells
+
+CHUNK_START = int(time.time()) // 1920 * 1920 - 1920
+
+
+def post_minutes(store, *minutes):
+    values = {"flow": np.full((len(minutes), 1), 7, np.float32)}
+    block = ReadingBlock(CHUNK_START + 60 * np.array(minutes), ("a",), values)
+    store.apply_operation(StoreReadings(time=time.time(), block=block))
+
+
+@pytest.fixture
+def store(tmp_path):
+    with closing(ReadingStore(tmp_path, 60)) as store:
+        yield store
+
+
+@pytest.fixture
+def loader(store):
+    post_minutes(store, -2)
+    loader = HistoryLoader(store, partial(History, create_parameters(), ("a",)))
+    loader.load_changes()
+    return loader
+
+
+def test_recent_write_across_chunks_is_loaded_once_without_a_transaction(store, loader):
+    post_minutes(store, -1, 0)
+    store.open_records = None
+    assert loader.load_recent_write()
+    version = loader.history.version
+    loader.load_changes()
+    assert (loader.history.latest_timestamp, loader.history.version) == (CHUNK_START, version)
+
+
+@pytest.mark.parametrize("posts", [[[0], [1]], [[-60, 0]], [[0, 120]]])
+def test_several_old_or_future_writes_are_left_to_load_changes(store, loader, posts):
+    for minutes in posts:
+        post_minutes(store, *minutes)
+    assert not loader.load_recent_write()
+    loader.load_changes()
+    assert CHUNK_START <= loader.history.latest_timestamp <= CHUNK_START + 60
+
+
+def test_recent_write_does_not_wait_for_screening(store, loader):
+    post_minutes(store, 0)
+    with ThreadPoolExecutor(1) as executor, loader.history._write_lock:
+        assert not executor.submit(loader.load_recent_write).result(timeout=10)
+
+
+def test_retention_deletes_nothing_until_stored_readings_confirm_the_clock(tmp_path, monkeypatch):
+    def run_retention(minute):
+        monkeypatch.setattr(time, "time", lambda: START + 60.0 * minute)
+        loader = HistoryLoader(store, lambda: History(create_parameters(), ("a",), ()))
+        loader.load_changes()
+        run_operations(store.apply_operation, loader.plan_retention(400))
+
+    def read_old_cells(**options):
+        return get_cells(*store.read_blocks(end=START + 60, **options))
+
+    with closing(ReadingStore(tmp_path, 60)) as store:
+        monkeypatch.setattr(time, "time", lambda: START)
+        later = 730 * 1440
+        for minute, flow in ((0, 1), (0, 2), (later, 3)):
+            store.write_block(create_block([minute], flow=flow), imported=False)
+        run_retention(later)
+        assert read_old_cells() == {(0, "a"): 2} and len(store.list_changes()) == 1
+        assert read_old_cells(expiry_end=store.compute_expiry_end(400)) == {}
+        monkeypatch.setattr(time, "time", lambda: START + 3600)  # the clock was wrong
+        assert read_old_cells(expiry_end=store.compute_expiry_end(400)) == {(0, "a"): 2}
+
+        store.write_block(create_block(range(later, later + 43_200, 30), flow=3), imported=False)
+        run_retention(later + 43_200)
+        assert (read_old_cells(), store.list_changes()) == ({}, [])
