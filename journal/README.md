@@ -1,0 +1,139 @@
+# Journal
+
+Each entry records one design decision: the problem, every option that was tried with its numbers, and the reason for the choice.
+An entry describes the code and the paths of its time. [The package layout](package-layout.md) lists the modules that have moved since.
+[bugs/](bugs/) has one note per bug, and [experiments/](experiments/) the code of the designs that were not chosen.
+
+## Steps and the peer protocol
+
+- [Peer protocol](peer-protocol.md)
+- [Lockstep, blocking bounded staleness, or a clock](step-schedule.md)
+- [When the served step can go backward](step-rollback.md)
+- [A lost or restored site never takes its step from its clock alone](recovery-without-a-neighbor.md)
+- [Three unexplained results of the harness](clock-steps.md)
+- [Delay spikes and reconnection bursts](delay-spikes.md)
+- [The peer transport as one state machine](transport-state-machine.md)
+- [transport/ against its manuals](transport-review.md)
+- [Slowing training instead of collapsing it](overload-control.md)
+- [Keeping a CPU backlog out of the run queue](pacing.md)
+
+## The cost of a step
+
+- [The CPU time of a step, second round](step-cost.md)
+- [The CPU time of a step outside the model](step-overhead.md)
+- [The model's share of a saved update](update-cost.md)
+- [One flush per saved step](step-log.md)
+- [Checkpoint size](checkpoint-size.md)
+- [The minute's readings](minute-burst.md)
+- [Model compute](model-speed.md)
+
+## Processes
+
+- [One package per process](package-layout.md)
+- [A server process and a worker process](server-process.md)
+- [Scheduling 400 workers on a few cores](worker-scheduling.md)
+- [400 sites on one machine](process-tuning.md)
+- [From process start to the first forecast](restart-time.md)
+- [Does a site's memory grow?](memory-growth.md)
+- [A supervisor that sites do not depend on](supervisor.md)
+- [The systemd unit](systemd-unit.md)
+
+## Serving
+
+- [The request path](serving-fast-path.md)
+- [uvloop or an epoll loop in Python](serving-event-loop.md)
+- [Bounding what clients cost](serving-limits.md)
+- [Overload and reconnecting clients](serving-overload.md)
+- [The HTTPS path](https-path.md)
+- [The cost of a request in a cold server](cold-requests.md)
+- [Tokens, the validator and the stream](publishing.md)
+- [Clients that fail over](client.md)
+- [An overview-first dashboard](dashboard.md)
+- [The forecast archive and the gain report](forecast-archive.md)
+- [One list of problems](problem-list.md)
+
+## Model
+
+- [How neighbors enter the model](model-architecture.md)
+- [One network, derived gradients, and a step no dearer than before](model-framework.md)
+- [Model inputs](model-inputs.md)
+- [A pretrained split model](model-pretraining.md)
+- [What a site can still learn: terms, pooling, intervals](model-site-adaptation.md)
+- [Training policy](model-training-policy.md)
+- [Speed, congestion, and a longer pretraining](model-congestion.md)
+- [Leakage: the attack, and the choice of pooling and noise](leakage.md)
+
+## Backtest
+
+- [The backtest: fair controls, parallel runs and what it found](backtest.md)
+- [Controls, slices and member cases of the backtest](controls.md)
+- [The pretrained model against release 0.3.0](accuracy-against-0.3.0.md)
+
+## Screening
+
+- [Screening](screening.md)
+- [Following disruptions](disruptions.md)
+- [A frozen envelope, so that no rule can suppress a flag](envelope.md)
+
+## Reading files and feeds
+
+- [One parser for files and requests](readings-parser.md)
+- [One source description, in place of guessing](source-description.md)
+- [Inferring less from readings](inferring-less.md)
+- [Zones and units in titles](title-statements.md), replaced by [a rule](notes-set-no-value.md)
+- [A note never sets a value](notes-set-no-value.md)
+- [A post's period is stated, and a file has one](stated-periods.md)
+- [A repeated local time is read only where it is proven](repeated-hour.md)
+- [The memory of an import](import-memory.md)
+
+## Stored readings
+
+- [Layout of the reading store](reading-store.md)
+- [Reversible data](reversible-data.md)
+- [Write stamps](write-stamps.md)
+- [Undo by request, and keys that only deduplicate](undo-by-request.md)
+- [What a restore may change](restore-consent.md), replaced by [a rule](restore-fills-gaps.md)
+- [A restore fills gaps](restore-fills-gaps.md)
+- [Only the operator ends a loss report](loss-reports.md)
+- [Store integrity](store-integrity.md)
+- [storage/ against the LMDB documentation](lmdb-review.md)
+
+## Replicas
+
+- [Replicas: the protocol](replication.md)
+- [Replicas: what is sent, and how it scales](replication-costs.md)
+- [A lease needs progress](handover.md)
+- [Every change goes through the log](replicated-configuration.md)
+- [Telling an old copy of a shared file from a hand edit](file-revisions.md), replaced by [a rule](documents-by-command.md)
+- [A replicated site's documents change only by command](documents-by-command.md)
+- [Each replica has its own key](replica-keys.md)
+- [Merging a log that a rollback has made diverge](rollback-merge.md)
+- [Checking replicated sites from outside](replica-verification.md)
+
+## Membership and regions
+
+- [Membership without a trusted party](membership.md)
+- [Learning that a manifest is outdated](manifest-revisions.md)
+- [Suggested links, and the health of a region](link-suggestions.md)
+- [Creating 400 sites in under a minute](region-creation.md)
+- [Synthetic region](synthetic-region.md)
+- [A demo that shows a real error within a minute](demo.md)
+
+## Verification
+
+- [The simulator, and what it found](simulator.md)
+- [Checking P6 and P7 from outside, on one machine](fault-harness.md)
+- [The national load, and a generator that keeps up with it](national-load.md)
+- [The promise checks](promise-check.md)
+- [Tables of the promise check at `7363543` and `206f72f`](promise-check-tables.md)
+- [Checking the promises on real machines](real-machine-verification.md)
+
+## Releases
+
+- [Measurements of release 0.3.0](release-0.3.0-measurements.md)
+- [Acceptance of 0.4.0](release-acceptance.md)
+- [The manual, and the review of 0.4.0](manual.md)
+- [Review before the handover](handover-review.md)
+- [Known wrong answers before 0.5.0](wrong-answers.md)
+- [How 0.6.0 was tested](correctness-testing.md)
+- [What the fixes of 0.6.0 cost](correctness-costs.md)

@@ -1,0 +1,65 @@
+# One package per process
+
+## The problem
+
+`site` and `api` each held parts of the server and of the worker, and `import splitcast.client` loaded 137 modules, Raft included.
+The server and the worker asked `if self.replica` or `if self.training` on 51 lines. Several server processes, blocks and a new step loop
+all cross those boundaries, so the move came first.
+
+## Guards
+
+msgspec took the tags of stored and sent records from their class names, so a rename would have corrupted replica logs. The tags are now explicit,
+and `tests/compatibility/test_tags.py` has their bytes. The fixtures of 0.6.0 are a site, a replicated site, their backups, and a replica that
+has yet to apply every kind of change. They were written before the store's rules changed, and guarded that work too.
+
+## How it was done
+
+The move was a script that could be repeated: it moved files and top-level definitions, rewrote every import, and applied the edits by hand
+as replacements that report when their text is missing. It ran five times on the changing main branch, and once for good. The branch
+stood still for about five minutes. Moving by hand would have stopped all other work for the whole time.
+
+## Choices
+
+| Question | Options | Choice |
+|---|---|---|
+| `connection.py` needs the router, the streams and the head cache | Keep it in `http` behind protocols, or put it in `server` | `server`. The protocols would have had one implementation each, on the hot path. |
+| The router lists the worker's endpoints | Declare them in `ipc`, apart from their handlers, or pass them in | `site` passes them in, so an endpoint stays one declaration beside its handler. |
+| `ForecastSource` for a site without replicas | A wrapper of the publication's reader, or a subclass | A subclass, so that a request makes no further call. |
+| The step loop's questions to a replica | A local implementation of `StepRole`, or `None` | `None` for now. The loop is about to be rewritten, and a second class would be written twice. |
+| `ReadingService`, `PeerProtocol` | Now, or with their first new user | With the pulled feeds and the new wire. `transport` uses over 15 members of `Engine`, most of which change with that wire. |
+| The load generator, which `verification` imported from `benchmarks` | A third package, or `verification` | `verification`. Only `benchmarks` imports the other. |
+
+The client now loads 9 modules of the package, and no NumPy.
+
+## Names
+
+The engine's `Publication` is `PreparedForecast`, and the lease's is `LeasedForecast`. `Publication` is only what a worker gives its server.
+`Replay` and `ReplayPlan` of the model are `CompiledFunction` and `ExecutionPlan`. `Training` is `ReplicaRole` and `ReplicatedCommandWriter`.
+
+Most modules kept their file name, so `git log --follow` or a search finds them from an older entry's path. These were renamed:
+
+| Before | After |
+|---|---|
+| `transport/system_clock.py` | `system/clocks.py` |
+| `model/replay.py` | `model/compiler/executor.py` |
+| `model/replay_plan.py` | `model/compiler/plan.py` |
+| `storage/readings.py` | `storage/readings/store.py` |
+| `storage/backup.py` | `storage/backup/backup_file.py` |
+| `storage/replica_log.py` | `storage/replica_log/store.py` |
+| `site/server_interface.py` | `ipc/interfaces.py` |
+| `api/server.py` | `server/api_server.py` |
+| `site/server.py` | `server/site_server.py` |
+| `api/worker_endpoints.py` | `worker/endpoints/routes.py` |
+| `api/readings_endpoint.py` | `worker/endpoints/readings.py` |
+| `api/archive_endpoints.py` | `worker/endpoints/archive.py` |
+| `api/annotation_endpoints.py` | `worker/endpoints/annotations.py` |
+| `api/detector_endpoints.py` | `worker/endpoints/detectors.py` |
+| `site/monitor.py` | `worker/monitors/site_monitor.py` |
+| `site/replica/training.py` | `replica/role.py` |
+| `site/replica/editing.py` | `admin/document_editing.py` |
+| `cluster/demo_map.py` | `demo/map.py` |
+| `cluster/demo_region.py` | `demo/region.py` |
+| `cluster/demo_scenario.py` | `demo/scenario.py` |
+| `cluster/demo_site.py` | `demo/site.py` |
+| `site/replica/applying.py` | `admin/document_copies.py` |
+| `site/process.py` | `site/server_main.py` |
