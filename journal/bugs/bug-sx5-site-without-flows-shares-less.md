@@ -1,6 +1,6 @@
 # SX5: a site without flows shared less, and did not say so
 
-State: partly fixed
+State: documented limit (docs/model.md, "What a neighbor receives")
 
 Found by the independent tester `serving-changes`, a model: no nonzero gradient, with the mode `joint` and no problem.
 
@@ -12,4 +12,5 @@ Found by the independent tester `serving-changes`, a model: no nonzero gradient,
 second, and without flows the site has the same input in both cases. Undoing SV18 would leak them silently and for good, which is worse than a
 reported loss of accuracy that one setting ends.
 
-**Test.** `test_site_without_flows_reports_that_it_shares_less`. `test_busy_site_without_flows_shares_its_speeds_by_default` is expected to fail.
+**Test.** `test_site_without_flows_reports_that_it_shares_less`. `test_detectors_without_flows_count_as_low_count_ones` tests the rule.
+It replaces the expected failure, which demanded the opposite of its first case.

@@ -101,14 +101,6 @@ def test_detectors_without_flows_count_as_low_count_ones(low_count, sends_speeds
     assert encoding.embeddings[:, 1, :-LIVE_ROW_COUNT].any() == sends_speeds
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SX5: speeds do not tell the counts")
-def test_busy_site_without_flows_shares_its_speeds_by_default():
-    region = LockstepRegion({"a": 6, "b": 6}, ModelConfig(), history_days=4)
-    add_speeds(region.clear_history("a"), NOON, generate_speeds(6))
-    encoding = region.models["a"].create_forecaster().encode_live(region.histories["a"], NOON)
-    assert encoding.embeddings[:, 1, :-LIVE_ROW_COUNT].any()
-
-
 @pytest.mark.parametrize("weekday", range(7))
 @pytest.mark.parametrize("day_count", [2, 8])
 def test_neighbor_counts_exactly_if_it_has_an_earlier_day_of_the_same_type(weekday, day_count):
