@@ -11,6 +11,9 @@ WORKER_ENDPOINTS = [
     *detectors.ENDPOINTS,
     *readings.ENDPOINTS,
 ]
+assert all(each.thread in ("query", "ingest") for each in WORKER_ENDPOINTS), (
+    'an endpoint of the worker needs thread="query" or thread="ingest"'
+)
 _HANDLERS = {(each.method.encode(), each.path.encode()): each.handler for each in WORKER_ENDPOINTS}
 
 
