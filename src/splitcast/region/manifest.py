@@ -46,7 +46,8 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
 def compute_manifest_digest(manifest: Manifest) -> str:
     """Identify the content apart from the revisions, which also count changes to other sites."""
-    return _hash_document(replace(manifest, revision=0, removal_revision=0))
+    content = json.encode(replace(manifest, revision=0, removal_revision=0), order="sorted")
+    return hashlib.sha256(content).hexdigest()[:16]
 
 
 def replace_speed_unit(manifest: Manifest, speed_unit: str) -> Manifest:
@@ -60,7 +61,3 @@ def matches_manifest_digest(manifest: Manifest, digest: str) -> bool:
         digest == compute_manifest_digest(replace_speed_unit(manifest, unit))
         for unit in (manifest.parameters.speed_unit, *own_units)
     )
-
-
-def _hash_document(document: object) -> str:
-    return hashlib.sha256(json.encode(document, order="sorted")).hexdigest()[:16]

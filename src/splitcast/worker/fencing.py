@@ -30,7 +30,6 @@ from splitcast.system.files import replace_file
 
 SIGNATURE_BITS = 32
 NOTICE_FILE = ".first-notice"  # signed with the key that the site had before its first replica
-MAX_MARK_SIZE = 256
 NOTICE_PERIOD_S = 0.25
 NOTICE_TIMEOUT_S = 0.6
 NOTICE_PATTERN = re.compile(r"([0-9]{1,12})\.[0-9a-f]{32}\.invalid")
