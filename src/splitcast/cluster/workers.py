@@ -9,6 +9,8 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager
 
+from splitcast.system.parent_monitor import start_parent_monitor
+
 WORKERS_PER_CPU = 2  # a worker waits for fsync for a third to a half of its time
 MIN_TASKS_PER_PROCESS = 8  # starting a process costs about as much as one task
 THREAD_NAME_PREFIX = "site-setup"
@@ -24,7 +26,7 @@ def create_worker_pool(task_count: int) -> Iterator[Executor]:
         executor = ThreadPoolExecutor(worker_count, THREAD_NAME_PREFIX)
     else:
         context = multiprocessing.get_context("spawn")
-        executor = ProcessPoolExecutor(process_count, context, _start_parent_monitor)
+        executor = ProcessPoolExecutor(process_count, context, start_parent_monitor)
     lock = threading.Lock()
 
     def stop_executor() -> None:
@@ -57,14 +59,3 @@ def _defer_interrupts(cancel_work: Callable[[], None]) -> Iterator[None]:
             signal.signal(number, signal.default_int_handler)
         if interrupts:
             raise KeyboardInterrupt
-
-
-def _start_parent_monitor() -> None:
-    """Without it, the workers of a killed parent would wait for tasks forever."""
-    threading.Thread(target=_exit_with_parent, daemon=True).start()
-
-
-def _exit_with_parent() -> None:
-    if parent := multiprocessing.parent_process():
-        parent.join()
-        os._exit(1)

@@ -10,7 +10,6 @@ import multiprocessing
 import os
 import queue
 import signal
-import threading
 from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass
 from multiprocessing.process import BaseProcess
@@ -18,6 +17,7 @@ from multiprocessing.queues import Queue
 from typing import Any, NamedTuple
 
 from splitcast.errors import SplitcastError
+from splitcast.system.parent_monitor import start_parent_monitor
 
 PROGRESS_EVENT_COUNT = 100  # per worker
 POLL_INTERVAL_S = 0.5
@@ -125,7 +125,7 @@ def _run_worker(
     job: Job, worker_indices: dict[str, int], inboxes: "list[Queue[Any]]", events: "Queue[Any]"
 ) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # the parent handles it
-    threading.Thread(target=_exit_with_parent, daemon=True).start()
+    start_parent_monitor()
     try:
         _run_sites(job, _Router(job, worker_indices, inboxes), events)
     except SplitcastError as error:  # the parent reports it without a traceback
@@ -150,13 +150,6 @@ def _run_sites(job: Job, router: "_Router", events: "Queue[Any]") -> None:
         else:
             raise RuntimeError(f"site {site_id} ran more than {job.round_count} rounds")
     events.put(_Results(os.getpid(), job.key, results))
-
-
-def _exit_with_parent() -> None:
-    parent = multiprocessing.parent_process()
-    assert parent is not None
-    parent.join()
-    os._exit(1)
 
 
 class _Router:
