@@ -7,7 +7,7 @@ from pathlib import Path
 import click
 import msgspec
 
-from splitcast.cli.options import EXISTING_FILE
+from splitcast.cli.options import EXISTING_FILE, json_option
 from splitcast.cluster.health import SiteHealth, StatusEndpoint, check_region, read_endpoints
 from splitcast.cluster.inventory import read_inventory
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
@@ -28,7 +28,7 @@ from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
     default=3.0,
     help="Seconds per site.",
 )
-@click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+@json_option
 def print_health(path: Path, sites_path: Path | None, timeout_s: float, as_json: bool) -> None:
     """Show each site's state and manifest revision. Exit with 1 if a site has a problem.
 

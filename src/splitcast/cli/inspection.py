@@ -11,15 +11,13 @@ from rich.console import Console
 from rich.table import Column, Table
 
 from splitcast.admin.diagnosis import diagnose_site
-from splitcast.cli.options import directory_argument
+from splitcast.cli.options import directory_argument, json_option
 from splitcast.engine.checkpoint import AuditRecord, Checkpoint
 from splitcast.ingest.samples.timestamps import format_timestamp
 from splitcast.protocol.messages import MESSAGE_SIZES, MessageKind
 from splitcast.settings.site_configuration import load_site_configuration
 from splitcast.storage.common.mounts import require_mounted_state
 from splitcast.storage.steps.checkpoints import CheckpointStore
-
-json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 
 
 @click.command()

@@ -12,6 +12,7 @@ NEW_DIRECTORY = click.Path(file_okay=False, path_type=Path)
 PORT = click.IntRange(1, 65535)
 
 directory_argument = click.argument("directory", type=EXISTING_DIRECTORY)
+json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 
 SETTINGS_OPTIONS = (
     click.Option(["--https"], is_flag=True, help="Serve HTTPS on loopback too."),

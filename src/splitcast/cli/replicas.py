@@ -14,7 +14,7 @@ import msgspec
 from splitcast.admin.document_editing import edit_site
 from splitcast.admin.replica_directory import convert_site, copy_replica, recover_replica
 from splitcast.admin.site_directory import update_card, write_api_identity
-from splitcast.cli.options import NEW_DIRECTORY, PORT, directory_argument
+from splitcast.cli.options import NEW_DIRECTORY, PORT, directory_argument, json_option
 from splitcast.errors import InputError, OutdatedSiteError, SplitcastError
 from splitcast.region.manifest_file import MAX_REPLICA_ADDRESSES, validate_host
 from splitcast.region.membership import CARD_FILE, read_card
@@ -154,7 +154,7 @@ def remove_replica(directory: Path, name: str) -> None:
 
 @click.command()
 @directory_argument
-@click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+@json_option
 def list_replicas(directory: Path, as_json: bool) -> None:
     """Print each replica's role and lag, as the running replica in DIRECTORY knows them."""
     status = send_request(directory, _read_settings(directory), GetStatus()).status
