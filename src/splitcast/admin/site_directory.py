@@ -23,6 +23,7 @@ from splitcast.settings.site_configuration import (
     PENDING_API_KEY_FILE,
     SETTINGS_FILE,
     STATE_DIRECTORY,
+    TOKEN_SETTINGS,
     SiteSettings,
     generate_token,
     get_pending_api_key_path,
@@ -43,7 +44,7 @@ from splitcast.system.priority import (
 
 def create_settings(**fields: Any) -> SiteSettings:
     """Return validated settings with new tokens."""
-    tokens = {f"{kind}_tokens": [generate_token()] for kind in ("read", "write", "operator")}
+    tokens = {name: [generate_token()] for name in TOKEN_SETTINGS}
     try:
         settings = msgspec.convert(tokens | fields, SiteSettings)
     except msgspec.ValidationError as error:

@@ -19,12 +19,11 @@ from splitcast.replication.configuration import Change, Configuration
 from splitcast.replication.messages import Group, MemberChange
 from splitcast.schema.replication_status import ReplicationStatus
 from splitcast.settings.replica_settings import ReplicaSettings, read_replica_settings
-from splitcast.settings.site_configuration import read_settings
+from splitcast.settings.site_configuration import LOOPBACK_HOSTS, read_settings
 
 REQUEST_TIMEOUT_S = 30.0
 START_TIMEOUT_S = 10.0
 POLL_PERIOD_S = 0.1
-LOOPBACK_HOSTS = {"0.0.0.0": "127.0.0.1", "::": "::1"}
 
 
 class GetStatus(Struct, frozen=True, array_like=True, tag="GetStatus"):

@@ -36,13 +36,13 @@ from splitcast.settings.site_configuration import (
     NEXT_IDENTITY_FILE,
     SETTINGS_FILE,
     SOURCES_FILE,
+    TOKEN_SETTINGS,
     SiteSettings,
     read_settings,
 )
 from splitcast.system.files import PRIVATE_MODE
 from splitcast.transport.identity import TlsIdentity
 
-TOKEN_SETTINGS = ("read_tokens", "write_tokens", "operator_tokens")
 CACHED_NAMES = (*DOCUMENT_NAMES, REGISTRY_FILE)
 REQUIRED_FILES = (SETTINGS_FILE, MANIFEST_FILE, IDENTITY_FILE, CARD_FILE)
 ANNOTATION_PREFIX, FILE_PREFIX, SETTING_PREFIX = "annotation/", "file/", "setting/"

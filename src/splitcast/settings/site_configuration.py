@@ -51,6 +51,8 @@ CONFIGURATION_FILES = (
     DETAILS_FILE,
 )
 LOCAL_SETTINGS = ("peer_host", "peer_port", "api_host", "api_port", "https")  # of each replica
+TOKEN_SETTINGS = ("read_tokens", "write_tokens", "operator_tokens")
+LOOPBACK_HOSTS = {"0.0.0.0": "127.0.0.1", "::": "::1"}  # by wildcard address
 OBSOLETE_SETTINGS = ("replica_revision",)  # in a replica of 0.6.0, and in its backups
 MIN_PEER_BUDGET = 5_000
 DEFAULT_PEER_BUDGET = 50_000
@@ -191,7 +193,7 @@ def format_address(host: str, port: int) -> str:
 
 def get_api_url(settings: SiteSettings, public_host: str | None = None) -> str:
     """Return the API's base URL. A wildcard api_host becomes `public_host`, or loopback."""
-    loopback_host = {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(settings.api_host)
+    loopback_host = LOOPBACK_HOSTS.get(settings.api_host)
     host = (public_host or loopback_host) if loopback_host else settings.api_host
     return (
         f"{'https' if settings.uses_https else 'http'}://{format_address(host, settings.api_port)}"
@@ -245,7 +247,7 @@ def generate_token() -> str:
 
 def reset_access(settings: SiteSettings) -> SiteSettings:
     """Return `settings` with new tokens, no named token and no approved neighbor."""
-    tokens = {f"{kind}_tokens": (generate_token(),) for kind in ("read", "write", "operator")}
+    tokens = {name: (generate_token(),) for name in TOKEN_SETTINGS}
     return replace(settings, **tokens, named_tokens={}, approved_fingerprints={})
 
 
