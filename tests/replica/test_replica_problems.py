@@ -6,13 +6,13 @@ import pytest
 
 from splitcast.replica import problems
 from splitcast.replication.messages import Standing
-from splitcast.simulation.replicas.schedule import Schedule
-from splitcast.simulation.replicas.simulator import Simulator
+from splitcast.simulation.replicas.schedule import ReplicaSchedule
+from splitcast.simulation.replicas.simulator import ReplicaSimulator
 
 
 @pytest.mark.parametrize("has_rebooted", [False, True])
 def test_only_an_unverified_disk_is_blamed_on_a_reboot(monkeypatch, has_rebooted):
-    site = Simulator(Schedule(0, 3, 0, (), fault_end=60)).driver
+    site = ReplicaSimulator(ReplicaSchedule(0, 3, 0, (), fault_end=60)).driver
     while site.time < 4:
         site.run_next_event()
     trainer = site.find_leader()

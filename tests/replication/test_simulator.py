@@ -23,8 +23,12 @@ from splitcast.replication.node import Node
 from splitcast.replication.requests import Requests
 from splitcast.simulation.replicas import driver
 from splitcast.simulation.replicas.faults import FaultInjector
-from splitcast.simulation.replicas.schedule import Fault, Schedule, generate_schedule
-from splitcast.simulation.replicas.simulator import Simulator, run_schedule
+from splitcast.simulation.replicas.schedule import (
+    ReplicaFault,
+    ReplicaSchedule,
+    generate_replica_schedule,
+)
+from splitcast.simulation.replicas.simulator import ReplicaSimulator, run_replica_schedule
 
 # name: (class or module, function, source text, replacement, first seed to try).
 # After a change of the protocol, run with -rP and enter the printed seeds, to keep this quick.
@@ -120,31 +124,33 @@ MAX_SEED_COUNT = 5000
 @pytest.mark.parametrize("first_seed", [0, 20])
 def test_schedules_keep_the_promises(first_seed):
     for seed in range(first_seed, first_seed + 20):
-        outcome = run_schedule(generate_schedule(seed))
+        outcome = run_replica_schedule(generate_replica_schedule(seed))
         assert outcome.violation is None, seed
         assert outcome.counts["steps"] >= 2
 
 
 def test_schedules_roll_back_acknowledged_entries():
-    outcomes = [run_schedule(generate_schedule(seed)) for seed in range(8, 100, 10)]
+    outcomes = [run_replica_schedule(generate_replica_schedule(seed)) for seed in range(8, 100, 10)]
     assert [outcome.violation for outcome in outcomes] == [None] * 10
     assert sum(outcome.counts["faults_lose_entries"] > 0 for outcome in outcomes) >= 5
 
 
 def test_skipped_rollback_is_not_counted(monkeypatch):
-    fault = Fault("lose_entries", time=6, duration_s=3, targets_leader=True, event_count=None)
-    schedule = Schedule(0, 3, 0, (fault,), fault_end=12)
-    assert run_schedule(schedule).counts["faults_lose_entries"] == 1
+    fault = ReplicaFault(
+        "lose_entries", time=6, duration_s=3, targets_leader=True, event_count=None
+    )
+    schedule = ReplicaSchedule(0, 3, 0, (fault,), fault_end=12)
+    assert run_replica_schedule(schedule).counts["faults_lose_entries"] == 1
     monkeypatch.setattr(FaultInjector, "_can_damage", lambda *_: False)
-    assert run_schedule(schedule).counts["faults_lose_entries"] == 0
+    assert run_replica_schedule(schedule).counts["faults_lose_entries"] == 0
 
 
 def test_follower_with_a_full_disk_bounds_its_memory_and_recovers(monkeypatch):
     monkeypatch.setattr(follower, "MAX_LOG_BYTES", 4000)
     monkeypatch.setattr(leader, "MAX_BATCH_BYTES", 20)
     monkeypatch.setattr(driver, "Retention", lambda *_: Retention(1, 3))
-    fault = Fault("fill_disk", time=4, duration_s=20, targets_leader=True, event_count=None)
-    simulator = Simulator(Schedule(0, 3, 0, (fault,), fault_end=25))
+    fault = ReplicaFault("fill_disk", time=4, duration_s=20, targets_leader=True, event_count=None)
+    simulator = ReplicaSimulator(ReplicaSchedule(0, 3, 0, (fault,), fault_end=25))
     byte_counts, put_entry = [], Log.put_entry
 
     def observe_log(self, index, entry):
@@ -170,13 +176,15 @@ def test_successor_without_the_handover_waits_for_the_leases(monkeypatch):
             send_message(self, sender, recipient, message)
 
     monkeypatch.setattr(driver.Driver, "_send_message", drop_handover)
-    fault = Fault("stall_worker", time=4, duration_s=7, targets_leader=True, event_count=None)
-    assert run_schedule(Schedule(0, 3, 0, (fault,), fault_end=12)).violation is None
+    fault = ReplicaFault(
+        "stall_worker", time=4, duration_s=7, targets_leader=True, event_count=None
+    )
+    assert run_replica_schedule(ReplicaSchedule(0, 3, 0, (fault,), fault_end=12)).violation is None
 
 
 @pytest.mark.parametrize("cut_delay_s", [0.01, 0])
 def test_successor_serves_the_newest_forecast_of_the_last_step(cut_delay_s):
-    site, renewed = Simulator(Schedule(0, 3, 0, (), fault_end=9)).driver, b"99 0"
+    site, renewed = ReplicaSimulator(ReplicaSchedule(0, 3, 0, (), fault_end=9)).driver, b"99 0"
     while site.checker.highest_step < 5:
         site.run_next_event()
         site.checker.check_replicas(site.replicas.values(), site.time)
@@ -217,8 +225,8 @@ def test_successor_serves_a_renewal_whose_grants_were_lost():
     strict=True, raises=AssertionError, reason="RP25: a starved server looks like a paused one"
 )
 def test_starved_trainer_keeps_its_epoch():
-    faults = tuple(Fault("pause", time, 1.0, True, None) for time in (4, 6, 8))
-    simulator, epochs = Simulator(Schedule(0, 3, 0, faults, fault_end=12)), set()
+    faults = tuple(ReplicaFault("pause", time, 1.0, True, None) for time in (4, 6, 8))
+    simulator, epochs = ReplicaSimulator(ReplicaSchedule(0, 3, 0, faults, fault_end=12)), set()
     for time in (3, 11):
         simulator.driver.call_at(
             time, lambda: epochs.add(simulator.driver.find_leader().core.node.leader.epoch)
@@ -233,13 +241,18 @@ def test_starved_trainer_keeps_its_epoch():
     reason="LD1: forecasts are not renewed until a fault is detected",
 )
 def test_forecasts_are_renewed_within_two_seconds_while_the_trainer_fails():
-    fault = Fault("stall_worker", time=4, duration_s=7, targets_leader=True, event_count=None)
-    assert run_schedule(Schedule(0, 3, 0, (fault,), fault_end=12)).max_training_gap_s <= 2
+    fault = ReplicaFault(
+        "stall_worker", time=4, duration_s=7, targets_leader=True, event_count=None
+    )
+    assert (
+        run_replica_schedule(ReplicaSchedule(0, 3, 0, (fault,), fault_end=12)).max_training_gap_s
+        <= 2
+    )
 
 
 def start_site(reader_count=0, duration_s=60):
     """Return the driver after 4 s, a function that runs it until a time, and its voters."""
-    site = Simulator(Schedule(0, 3, reader_count, (), fault_end=duration_s)).driver
+    site = ReplicaSimulator(ReplicaSchedule(0, 3, reader_count, (), fault_end=duration_s)).driver
 
     def run_until(time):
         while site.time < time:
@@ -360,8 +373,10 @@ def test_serving_survivors_compare_their_logs():
 
 def run_with_full_followers(is_leader_restarted):
     """Return the most bytes that the leader's log held without a commit."""
-    restart = Fault("crash", time=19, duration_s=0.1, targets_leader=True, event_count=None)
-    simulator = Simulator(Schedule(0, 2, 0, (restart,) * is_leader_restarted, fault_end=25))
+    restart = ReplicaFault("crash", time=19, duration_s=0.1, targets_leader=True, event_count=None)
+    simulator = ReplicaSimulator(
+        ReplicaSchedule(0, 2, 0, (restart,) * is_leader_restarted, fault_end=25)
+    )
     byte_counts = []
 
     def fill_disks():
@@ -408,7 +423,7 @@ def test_lost_proposal_does_not_follow_a_later_one(monkeypatch):
             send_message(self, sender, recipient, message)
 
     monkeypatch.setattr(driver.Driver, "_send_message", drop_first_proposal)
-    simulator = Simulator(Schedule(0, 3, 0, (), fault_end=8))
+    simulator = ReplicaSimulator(ReplicaSchedule(0, 3, 0, (), fault_end=8))
     simulator.run_events()
     commands = simulator.driver.find_leader().disk.stores.commands
     assert commands.index(lost_commands[0]) < commands.index(lost_commands[0] + b"0000")
@@ -433,8 +448,8 @@ def test_slow_connection_carries_each_command_once(monkeypatch, seed, has_handov
         self.call_at(send_time, partial(send_message, self, sender, recipient, message))
 
     monkeypatch.setattr(driver.Driver, "_send_message", send_slowly)
-    schedule = Schedule(seed, 3, 0, (), fault_end=8, mean_delay_s=1e-12)
-    assert run_schedule(schedule).violation is None
+    schedule = ReplicaSchedule(seed, 3, 0, (), fault_end=8, mean_delay_s=1e-12)
+    assert run_replica_schedule(schedule).violation is None
     assert set(counts.values()) == {1}
 
 
@@ -448,7 +463,7 @@ def test_broken_build_is_caught(name, monkeypatch):
     monkeypatch.setattr(owner, method_name, namespace[method_name])
     for seed in range(first_seed, first_seed + MAX_SEED_COUNT):
         try:
-            violation = run_schedule(generate_schedule(seed)).violation
+            violation = run_replica_schedule(generate_replica_schedule(seed)).violation
         except AssertionError as error:  # one of the protocol's own invariants
             violation = f"assertion {error}"
         if violation and "liveness" not in violation:
@@ -459,7 +474,7 @@ def test_broken_build_is_caught(name, monkeypatch):
 
 @pytest.mark.parametrize("slow_count", [1, 3])
 def test_trainer_with_a_slow_link_hands_over_and_elections_end(monkeypatch, slow_count):
-    site = Simulator(Schedule(0, 3, 0, (), fault_end=199, mean_delay_s=1e-12)).driver
+    site = ReplicaSimulator(ReplicaSchedule(0, 3, 0, (), fault_end=199, mean_delay_s=1e-12)).driver
     send_message, slow_names, epochs = driver.Driver._send_message, [], set()
 
     def send_slowly(self, sender, recipient, message):
@@ -608,7 +623,7 @@ def test_voter_may_fail_while_another_catches_up(is_trainer_stopped):
 
 
 def test_follower_that_was_upgraded_at_another_entry_takes_a_snapshot():
-    site = Simulator(Schedule(0, 3, 0, (), fault_end=9)).driver
+    site = ReplicaSimulator(ReplicaSchedule(0, 3, 0, (), fault_end=9)).driver
     while site.time < 4:
         site.run_next_event()
     equal, different = (each.core for each in site.replicas.values() if not each.core.node.leader)
@@ -655,7 +670,7 @@ def check_delayed_proposal(monkeypatch, arrival_time, is_abandoned):
 @pytest.mark.parametrize("voter_count", [3, 5])
 @pytest.mark.parametrize("write_s", [1.0, 1.7, 3.0])
 def test_voters_with_slow_disks_elect_a_trainer(voter_count, write_s):
-    site = Simulator(Schedule(0, voter_count, 0, (), fault_end=99)).driver
+    site = ReplicaSimulator(ReplicaSchedule(0, voter_count, 0, (), fault_end=99)).driver
     while site.time < 4:
         site.run_next_event()
     site._draw_write_end = lambda _: site.time + write_s

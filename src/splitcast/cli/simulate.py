@@ -45,7 +45,7 @@ def run_simulation(
 ) -> None:
     """Check the promises under seeded faults, in simulated time. Exits with 1 on a violation."""
     generated = [
-        replica_schedule.generate_schedule(each)
+        replica_schedule.generate_replica_schedule(each)
         if replicas
         else generate_schedule(each, sites, digest_model)
         for each in range(seed, seed + schedules)
@@ -68,11 +68,11 @@ def run_simulation(
 
 
 def _run_with_seed_note(
-    schedule: Schedule | replica_schedule.Schedule,
-) -> Outcome | replica_simulator.Outcome:
+    schedule: Schedule | replica_schedule.ReplicaSchedule,
+) -> Outcome | replica_simulator.ReplicaOutcome:
     try:
-        if isinstance(schedule, replica_schedule.Schedule):
-            return replica_simulator.run_schedule(schedule)
+        if isinstance(schedule, replica_schedule.ReplicaSchedule):
+            return replica_simulator.run_replica_schedule(schedule)
         return run_schedule(schedule)
     except Exception as error:
         error.add_note(f"schedule seed: {schedule.seed}")

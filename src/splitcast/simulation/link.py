@@ -22,7 +22,7 @@ MAX_SEGMENT_SIZE = 1448
 TLS_FLIGHT_SIZES = (230, 710, 460)
 
 
-class Endpoint(Protocol):
+class LinkOwner(Protocol):
     site_id: str
 
     def record_packet(self, byte_count: int) -> None: ...
@@ -32,7 +32,7 @@ class Endpoint(Protocol):
 
 class SimulatedLink:
     def __init__(
-        self, network: SimulatedNetwork, endpoint: Endpoint, remote_id: str, is_client: bool
+        self, network: SimulatedNetwork, endpoint: LinkOwner, remote_id: str, is_client: bool
     ) -> None:
         self.peer: SimulatedLink | None = None
         self.is_closed = False

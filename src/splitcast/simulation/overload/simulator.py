@@ -37,7 +37,7 @@ def _read_clocks(time: float) -> Instant:
     return Instant(time, START_WALL_TIME + time)
 
 
-class Worker:
+class SimulatedWorker:
     def __init__(
         self, simulator: "OverloadSimulator", manifest: Manifest, site_id: str, block: ReadingBlock
     ) -> None:
@@ -119,11 +119,11 @@ class OverloadSimulator:
         self._sleeping: list[tuple[float, int, Task]] = []
         self._sequence_numbers = itertools.count()
         self._task_processors: dict[Task, Processor] = {}
-        self.workers: dict[str, Worker] = {}
+        self.workers: dict[str, SimulatedWorker] = {}
         generator = random.Random(0)
         region = build_region(Schedule(0, site_count, uneven=uneven))
         for index, (site_id, (manifest, readings)) in enumerate(region.items()):
-            worker = self.workers[site_id] = Worker(self, manifest, site_id, readings)
+            worker = self.workers[site_id] = SimulatedWorker(self, manifest, site_id, readings)
             delay_s = generator.uniform(0, POST_SPREAD_S)
             for task in (worker.run_steps(), worker.ingest_readings(delay_s)):
                 self._task_processors[task] = self._processors[index % machine_count]

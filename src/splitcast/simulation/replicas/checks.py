@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from splitcast.replication.configuration import Configuration
 from splitcast.replication.messages import Entry, Group
 from splitcast.replication.node import Node
-from splitcast.simulation.replicas.replica import Replica
+from splitcast.simulation.replicas.replica import SimulatedReplica
 
 
 class ReplicationViolationError(Exception):
@@ -43,7 +43,7 @@ class Checker:
         if not (is_member and name in self.removal_names):
             self.expected_members[name] = is_member
 
-    def check_replicas(self, replicas: Iterable[Replica], time: float) -> None:
+    def check_replicas(self, replicas: Iterable[SimulatedReplica], time: float) -> None:
         """Call it after every event. A paused replica counts: it could resume and answer now."""
         steps, trainers, lease_ends = [], [], []
         for replica in replicas:
@@ -94,7 +94,7 @@ class Checker:
         if step <= self.highest_step:
             raise ReplicationViolationError(f"P1: {name} runs the served step {step} again")
 
-    def check_readings(self, replica: Replica, commands: set[bytes]) -> None:
+    def check_readings(self, replica: SimulatedReplica, commands: set[bytes]) -> None:
         if missing := commands.difference(replica.disk.stores.commands):
             raise ReplicationViolationError(f"P9: {replica.name} lacks {min(missing).decode()}")
 

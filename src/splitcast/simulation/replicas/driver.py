@@ -19,8 +19,8 @@ from splitcast.replication.timing import Timing
 from splitcast.simulation.replicas.checks import Checker, ReplicationViolationError
 from splitcast.simulation.replicas.clients import Clients
 from splitcast.simulation.replicas.disk import Disk
-from splitcast.simulation.replicas.replica import Replica
-from splitcast.simulation.replicas.schedule import Schedule
+from splitcast.simulation.replicas.replica import SimulatedReplica
+from splitcast.simulation.replicas.schedule import ReplicaSchedule
 
 WRITE_RETRY_DELAY_S = 0.3
 
@@ -29,13 +29,13 @@ Link = tuple[str, str]  # (sender, recipient)
 
 
 class Driver:
-    def __init__(self, schedule: Schedule) -> None:
+    def __init__(self, schedule: ReplicaSchedule) -> None:
         self.time = 0.0
         self.random = generator = random.Random(schedule.seed)
         self.checker = Checker(requires_right_clock=schedule.has_single_fault)
         self.clients = Clients(self.checker, generator)
         self.counts: Counter[str] = Counter()
-        self.replicas: dict[str, Replica] = {}
+        self.replicas: dict[str, SimulatedReplica] = {}
         self.cut_ends: dict[Link, float] = {}
         self.hold_ends: dict[Link, float] = {}
         self.on_step: Callable[[], object] = lambda: None
@@ -52,19 +52,19 @@ class Driver:
         callback()
         self.counts["events"] += 1
 
-    def add_replica(self, disk: Disk) -> Replica:
+    def add_replica(self, disk: Disk) -> SimulatedReplica:
         clock_rate = 1 + self._schedule.max_clock_error * self.random.choice([-1, 0, 1])
-        replica = Replica(f"r{len(self.replicas)}", disk, clock_rate)
+        replica = SimulatedReplica(f"r{len(self.replicas)}", disk, clock_rate)
         self.replicas[replica.name] = replica
         self.start_replica(replica)
         return replica
 
-    def start_replica(self, replica: Replica) -> None:
+    def start_replica(self, replica: SimulatedReplica) -> None:
         if replica.core is None and self.time >= replica.restart_time:
             replica.start_server(Timing(), self._retention, self.time, self.random)
             self.run_core(replica, replica.core, None)
 
-    def find_leader(self) -> Replica | None:
+    def find_leader(self) -> SimulatedReplica | None:
         leaders = {
             replica.core.node.leader.epoch: replica
             for replica in self.replicas.values()
@@ -72,7 +72,9 @@ class Driver:
         }
         return leaders[max(leaders)] if leaders else None
 
-    def run_core(self, replica: Replica, core: ReplicaCore | None, action: Action | None) -> None:
+    def run_core(
+        self, replica: SimulatedReplica, core: ReplicaCore | None, action: Action | None
+    ) -> None:
         """Do nothing if the process of `core` has ended."""
         if core is None or core is not replica.core:
             return
@@ -91,7 +93,7 @@ class Driver:
                 self.on_step()
             self._perform_ready(replica, core, now)
 
-    def _perform_ready(self, replica: Replica, core: ReplicaCore, now: float) -> None:
+    def _perform_ready(self, replica: SimulatedReplica, core: ReplicaCore, now: float) -> None:
         ready = replica.ready = core.take_ready(now)
         if core.node.log.admissions is not replica.disk.admissions:
             replica.disk = replace(replica.disk, admissions=core.node.log.admissions)
@@ -114,15 +116,15 @@ class Driver:
             if wake_time < math.inf:
                 self.call_at(wake_time, partial(self._wake_core, replica, core, wake_time))
 
-    def _wake_core(self, replica: Replica, core: ReplicaCore, wake_time: float) -> None:
+    def _wake_core(self, replica: SimulatedReplica, core: ReplicaCore, wake_time: float) -> None:
         if replica.wake_time == wake_time:
             self.run_core(replica, core, None)
 
-    def _draw_write_end(self, replica: Replica) -> float:
+    def _draw_write_end(self, replica: SimulatedReplica) -> float:
         duration_s = self.random.expovariate(1 / self._schedule.mean_write_s)
         return max(self.time, replica.stall_end) + duration_s
 
-    def _finish_write(self, replica: Replica, core: ReplicaCore, write: Write) -> None:
+    def _finish_write(self, replica: SimulatedReplica, core: ReplicaCore, write: Write) -> None:
         if core is not replica.core:
             return
         if self.time < replica.full_end:
@@ -138,7 +140,7 @@ class Driver:
         self.run_core(replica, core, lambda core, now: core.node.confirm_write(now))
 
     def _finish_job(
-        self, replica: Replica, core: ReplicaCore, worker_id: int, job: StoreJob
+        self, replica: SimulatedReplica, core: ReplicaCore, worker_id: int, job: StoreJob
     ) -> None:
         if worker_id != replica.worker_id:
             return
@@ -168,7 +170,9 @@ class Driver:
 
         self.run_core(replica, core, report_result)
 
-    def _fetch_snapshot(self, replica: Replica, core: ReplicaCore, follower: Follower) -> None:
+    def _fetch_snapshot(
+        self, replica: SimulatedReplica, core: ReplicaCore, follower: Follower
+    ) -> None:
         source, snapshot = self.replicas[follower.leader], None
         if (sender := source.core) and self.time >= max(source.worker_stall_end, source.full_end):
             applier, index = sender.applier, sender.applier.applied_index

@@ -8,22 +8,22 @@ from splitcast.replication.core import ReplicaCore
 from splitcast.replication.messages import Standing
 from splitcast.simulation.replicas.disk import Disk
 from splitcast.simulation.replicas.driver import Driver
-from splitcast.simulation.replicas.replica import Replica
-from splitcast.simulation.replicas.schedule import Fault, Schedule
+from splitcast.simulation.replicas.replica import SimulatedReplica
+from splitcast.simulation.replicas.schedule import ReplicaFault, ReplicaSchedule
 
 MAX_REPLICA_COUNT = 8
 LOSS_DURATIONS_S = (0.1, 0.3, 2.0)  # in which entries are committed that only one disk keeps
 
 
 class FaultInjector:
-    def __init__(self, schedule: Schedule, driver: Driver) -> None:
-        self.last_target: Replica | None = None
+    def __init__(self, schedule: ReplicaSchedule, driver: Driver) -> None:
+        self.last_target: SimulatedReplica | None = None
         self._schedule = schedule
         self._driver = driver
         self._replicas = driver.replicas
         self._random = driver.random
 
-    def inject_fault(self, fault: Fault) -> None:
+    def inject_fault(self, fault: ReplicaFault) -> None:
         driver = self._driver
         end_time = min(driver.time + fault.duration_s, self._schedule.fault_end)
         if end_time <= driver.time:
@@ -80,12 +80,14 @@ class FaultInjector:
                 is_injected = leader is not None and self._change_group(leader, target, is_added)
         driver.counts[f"faults_{fault.kind}"] += is_injected
 
-    def _crash_replica(self, replica: Replica, restart_time: float) -> None:
+    def _crash_replica(self, replica: SimulatedReplica, restart_time: float) -> None:
         replica.stop_server()
         replica.restart_time = max(replica.restart_time, restart_time)
         self._driver.call_at(restart_time, partial(self._driver.start_replica, replica))
 
-    def _kill_worker(self, replica: Replica, end_time: float, core: ReplicaCore, _: float) -> None:
+    def _kill_worker(
+        self, replica: SimulatedReplica, end_time: float, core: ReplicaCore, _: float
+    ) -> None:
         worker_id = replica.worker_id = replica.worker_id + 1
         replica.worker_stall_end = max(replica.worker_stall_end, end_time)
         core.applier.detach_worker()
@@ -96,7 +98,7 @@ class FaultInjector:
 
         self._driver.call_at(end_time, partial(self._driver.run_core, replica, core, start_worker))
 
-    def _can_damage(self, target: Replica) -> bool:
+    def _can_damage(self, target: SimulatedReplica) -> bool:
         """Only a minority of a group's voters may await repair, and not during its founding."""
         damaged = self._list_damaged_names() | {target.name}
         return self._driver.checker.highest_step > 0 and all(
@@ -111,14 +113,14 @@ class FaultInjector:
             if replica.is_damaged or replica.disk.stores.is_corrupt
         }
 
-    def _replace_disk(self, target: Replica, disk: Disk, restart_time: float) -> None:
+    def _replace_disk(self, target: SimulatedReplica, disk: Disk, restart_time: float) -> None:
         """An image keeps its seal, and a copy of the files does not."""
         self._crash_replica(target, restart_time)
         disk = disk.limit_standing(self._random.choice([Standing.SUSPECT, Standing.ADMITTED]))
         stores = replace(disk.stores, is_corrupt=False)
         target.disk, target.is_damaged = replace(disk, stores=stores), True
 
-    def _lose_entries(self, leader: Replica, fault: Fault) -> None:
+    def _lose_entries(self, leader: SimulatedReplica, fault: ReplicaFault) -> None:
         """Stop one voter, then roll back a second while a third is unreachable."""
         assert leader.core is not None
         driver, names = self._driver, leader.core.node.log.group.list_voters()
@@ -153,7 +155,9 @@ class FaultInjector:
             groups += [entry.group for entry in replica.disk.entries[-60:] if entry.group]
         return [group.list_voters() for group in groups if group.members]
 
-    def _change_group(self, leader: Replica, target: Replica, is_added: bool) -> bool:
+    def _change_group(
+        self, leader: SimulatedReplica, target: SimulatedReplica, is_added: bool
+    ) -> bool:
         """Any member takes the request, but no replica can confirm its own removal."""
         assert leader.core is not None
         driver, group = self._driver, leader.core.node.log.group

@@ -24,7 +24,7 @@ INPUT_VALIDITY_S = 0.7
 INITIAL_VALUES = {"counter": b"0"}
 
 
-class Replica:
+class SimulatedReplica:
     def __init__(self, name: str, disk: Disk, clock_rate: float) -> None:
         self.name = name
         self.disk = disk

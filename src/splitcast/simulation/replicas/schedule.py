@@ -41,7 +41,7 @@ FAULT_START_S = 3.0
 
 
 @dataclass(frozen=True)
-class Fault:
+class ReplicaFault:
     kind: FaultKind
     time: float
     duration_s: float
@@ -51,11 +51,11 @@ class Fault:
 
 
 @dataclass(frozen=True)
-class Schedule:
+class ReplicaSchedule:
     seed: int
     voter_count: int
     reader_count: int
-    faults: tuple[Fault, ...]
+    faults: tuple[ReplicaFault, ...]
     fault_end: float
     mean_delay_s: float = 0.0005
     mean_write_s: float = 0.002
@@ -64,13 +64,13 @@ class Schedule:
     has_single_fault: bool = False  # which limits the gaps in serving and training
 
 
-def generate_schedule(seed: int) -> Schedule:
+def generate_replica_schedule(seed: int) -> ReplicaSchedule:
     """Of ten schedules, three have a single fault, and two mix rollbacks and changes of members."""
     generator = random.Random(seed)
     voter_count, reader_count = generator.choice([2, 3, 3, 3, 5, 5]), generator.choice([0, 0, 1, 2])
 
-    def draw_fault(kinds: tuple[FaultKind, ...], latest_time: float) -> Fault:
-        return Fault(
+    def draw_fault(kinds: tuple[FaultKind, ...], latest_time: float) -> ReplicaFault:
+        return ReplicaFault(
             kind=generator.choice(kinds),
             time=generator.uniform(FAULT_START_S, latest_time),
             duration_s=0.02 * 300 ** generator.random(),
@@ -80,20 +80,26 @@ def generate_schedule(seed: int) -> Schedule:
 
     if seed % 5 == 0:
         fault = draw_fault(SINGLE_FAULT_KINDS, FAULT_START_S + 1)
-        return Schedule(seed, 3, reader_count, (fault,), fault_end=10.0, has_single_fault=True)
+        return ReplicaSchedule(
+            seed, 3, reader_count, (fault,), fault_end=10.0, has_single_fault=True
+        )
     if seed % 10 == 3:
         fault = replace(draw_fault(PARTIAL_FAULT_KINDS, FAULT_START_S + 1), duration_s=7.0)
-        return Schedule(seed, 3, reader_count, (fault,), fault_end=12.0, has_single_fault=True)
+        return ReplicaSchedule(
+            seed, 3, reader_count, (fault,), fault_end=12.0, has_single_fault=True
+        )
     if seed % 10 >= 8:
         fault = replace(draw_fault(("lose_entries",), 8.0), duration_s=generator.uniform(2, 9))
         kinds = FAULT_KINDS if seed % 10 == 9 else ROLLBACK_KINDS
         others = (draw_fault(kinds, 18.0) for _ in range(generator.randint(0, 12)))
-        return Schedule(seed, 3, reader_count, (fault, *others), fault_end=20.0)
+        return ReplicaSchedule(seed, 3, reader_count, (fault, *others), fault_end=20.0)
     kinds = tuple(generator.sample(FAULT_KINDS, generator.randint(2, 9)))
     faults = [draw_fault(kinds, 18.0) for _ in range(generator.randint(3, 24))]
     if generator.random() < 0.2:
-        faults.append(Fault(generator.choice(kinds), generator.uniform(0.8, 1.3), 1.0, True, None))
-    return Schedule(
+        faults.append(
+            ReplicaFault(generator.choice(kinds), generator.uniform(0.8, 1.3), 1.0, True, None)
+        )
+    return ReplicaSchedule(
         seed,
         voter_count,
         reader_count,

@@ -12,8 +12,8 @@ from splitcast.simulation.replicas.checks import ReplicationViolationError
 from splitcast.simulation.replicas.disk import Disk
 from splitcast.simulation.replicas.driver import Driver
 from splitcast.simulation.replicas.faults import FaultInjector
-from splitcast.simulation.replicas.replica import Replica
-from splitcast.simulation.replicas.schedule import Fault, Schedule
+from splitcast.simulation.replicas.replica import SimulatedReplica
+from splitcast.simulation.replicas.schedule import ReplicaFault, ReplicaSchedule
 
 RECOVERY_TIMEOUT_S = 15.0
 CLIENT_PERIOD_S = 0.2
@@ -23,15 +23,15 @@ REPORTED_FAULT_KINDS = ("stall_worker", "kill_worker", "stall_disk", "fill_disk"
 
 
 @dataclass(frozen=True)
-class Outcome:
+class ReplicaOutcome:
     violation: str | None
     counts: Counter[str]
     max_serving_gap_s: float
     max_training_gap_s: float
 
 
-def run_schedule(schedule: Schedule) -> Outcome:
-    simulator, violation = Simulator(schedule), None
+def run_replica_schedule(schedule: ReplicaSchedule) -> ReplicaOutcome:
+    simulator, violation = ReplicaSimulator(schedule), None
     driver, checker = simulator.driver, simulator.driver.checker
     try:
         simulator.run_events()
@@ -43,16 +43,18 @@ def run_schedule(schedule: Schedule) -> Outcome:
         configuration_changes=checker.change_count,
         member_changes=len(checker.expected_members),
     )
-    return Outcome(violation, driver.counts, checker.max_serving_gap_s, checker.max_training_gap_s)
+    return ReplicaOutcome(
+        violation, driver.counts, checker.max_serving_gap_s, checker.max_training_gap_s
+    )
 
 
-class Simulator:
-    def __init__(self, schedule: Schedule) -> None:
+class ReplicaSimulator:
+    def __init__(self, schedule: ReplicaSchedule) -> None:
         self.driver = driver = Driver(schedule)
         self._schedule = schedule
         self._injector = FaultInjector(schedule, driver)
-        self._armed_faults: list[Fault] = []
-        self._event_faults: dict[int, Fault] = {}
+        self._armed_faults: list[ReplicaFault] = []
+        self._event_faults: dict[int, ReplicaFault] = {}
         self._is_recovered = False
         self._healed_step = math.inf
         members = {
@@ -86,7 +88,7 @@ class Simulator:
             if (gap_s := checker.max_training_gap_s) > MAX_TRAINING_GAP_S:
                 raise ReplicationViolationError(f"no step was served for {gap_s:.3f} s")
 
-    def _inject_fault(self, fault: Fault) -> None:
+    def _inject_fault(self, fault: ReplicaFault) -> None:
         self._injector.inject_fault(fault)
         is_reported = self._schedule.has_single_fault and fault.kind in REPORTED_FAULT_KINDS
         target, report_time = self._injector.last_target, self.driver.time + MAX_TRAINING_GAP_S
@@ -119,7 +121,7 @@ class Simulator:
         if [key for key, member in members.items() if member.fault] != [name]:
             raise ReplicationViolationError(f"the status does not name the fault of {name}")
 
-    def _get_served_step(self, replica: Replica) -> int:
+    def _get_served_step(self, replica: SimulatedReplica) -> int:
         lease = replica.ready.read_lease if replica.ready else None
         is_valid = lease and replica.read_clock(self.driver.time) < lease.expiry
         return lease.publication.step if lease and is_valid else 0
