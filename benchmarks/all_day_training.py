@@ -19,7 +19,7 @@ from splitcast.evaluation.backtest import load_inputs, run_backtest
 from splitcast.evaluation.cases import Backtest
 from splitcast.evaluation.dataset import restrict_manifest
 from splitcast.evaluation.metrics import compute_gain
-from splitcast.evaluation.schedule import Schedule
+from splitcast.evaluation.schedule import BacktestSchedule
 from splitcast.evaluation.tables import format_gain
 from splitcast.schema.time_grid import DAY_S
 
@@ -53,7 +53,7 @@ def main(topology, readings, target, seed, history_days, days, site_count, rate,
     tested = LIVE_INITIAL_UPDATES, rate
 
     def run_schedule(counts):
-        schedule = Schedule(history_rows, range(history_rows, dataset.row_count), *counts)
+        schedule = BacktestSchedule(history_rows, range(history_rows, dataset.row_count), *counts)
         core_count = None if counts == tested else 1
         # A live region repeats each batch, and a replay does not.
         parameters = replace(manifest.parameters, replay=counts != tested)

@@ -24,7 +24,7 @@ from splitcast.cluster.inventory import INVENTORY_FILE, read_inventory
 from splitcast.cluster.site_requests import request_json
 from splitcast.evaluation.backtest import load_inputs, run_backtest
 from splitcast.evaluation.cases import Backtest
-from splitcast.evaluation.schedule import Schedule
+from splitcast.evaluation.schedule import BacktestSchedule
 from splitcast.schema.time_grid import DAY_S, HOUR_S
 
 COMMAND = [sys.executable, "-m", "splitcast"]
@@ -157,7 +157,7 @@ def main(topology, readings, initial_updates, updates_per_interval, days, base_p
     errors = {"served": np.nanmean(np.abs(served - dataset.compute_labels(rows)), axis=(0, 1))}
 
     updates_per_hour = updates_per_interval * HOUR_S // parameters.interval_s
-    schedule = Schedule(history_rows, rows, initial_updates, updates_per_hour)
+    schedule = BacktestSchedule(history_rows, rows, initial_updates, updates_per_hour)
     variants = {"backtest": "joint", "profile": "profile", "persistence": "persistence"}
     scores = run_backtest(Backtest(manifest, dataset, schedule), list(variants.values()))
     errors |= {name: scores.sum_sites(key, "all").compute_mae() for name, key in variants.items()}

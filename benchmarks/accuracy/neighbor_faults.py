@@ -14,7 +14,7 @@ from benchmarks.accuracy.runs import TARGETS, Run, load_backtests
 from splitcast.cli.options import EXISTING_DIRECTORY
 from splitcast.evaluation.backtest import generate_forecasts
 from splitcast.evaluation.feeds import HIDDEN_S
-from splitcast.evaluation.schedule import Schedule
+from splitcast.evaluation.schedule import BacktestSchedule
 from splitcast.evaluation.scores import Scorer
 from splitcast.schema.time_grid import DAY_S, HOUR_S
 
@@ -75,7 +75,9 @@ def main(data_directory, results_directory, name, span):
     end_row = backtest.schedule.scored_rows.stop // day_rows * day_rows
     rows = range(HISTORY_DAYS * day_rows, (HISTORY_DAYS + DAY_COUNT) * day_rows)
     dataset = backtest.dataset.select_rows(end_row - rows.stop, end_row)
-    window = replace(backtest, dataset=dataset, schedule=Schedule(rows.start, rows, UPDATE_COUNT))
+    window = replace(
+        backtest, dataset=dataset, schedule=BacktestSchedule(rows.start, rows, UPDATE_COUNT)
+    )
     click.echo(f"{name}: neighbors x{WRONG_SCALE}: {measure_wrong_scale(window):+.1f}% on fallback")
     changes = ", ".join(f"{value - 100:+.0f}%" for value in measure_drop(window))
     click.echo(f"{name}: drop of {1 - DROP_FACTOR:.0%}, after {DELAYS_MIN} minutes: {changes}")

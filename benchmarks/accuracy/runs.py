@@ -12,7 +12,7 @@ import numpy as np
 
 from splitcast.evaluation.backtest import generate_forecasts, load_inputs
 from splitcast.evaluation.cases import Backtest, split_case
-from splitcast.evaluation.schedule import Schedule, build_schedule
+from splitcast.evaluation.schedule import BacktestSchedule, build_schedule
 from splitcast.model.config import ModelConfig
 from splitcast.schema.time_grid import DAY_S
 
@@ -109,7 +109,7 @@ def load_backtests(data_directory, results_directory, run):
     start = schedule.scored_rows.start
     rows = range(start, start + UPGRADED_S // manifest.parameters.interval_s)
     dataset = dataset.select_rows(0, rows.stop)
-    return [Backtest(manifest, dataset, Schedule(start, rows, initial_updates=1), model)]
+    return [Backtest(manifest, dataset, BacktestSchedule(start, rows, initial_updates=1), model)]
 
 
 def execute_run(data_directory, results_directory, run, core_count):

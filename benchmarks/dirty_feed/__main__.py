@@ -20,7 +20,7 @@ from benchmarks.dirty_feed.faults import Scenario, create_corrupt_hour, create_d
 from benchmarks.dirty_feed.live import replay_scenario
 from splitcast.cli.options import EXISTING_DIRECTORY, EXISTING_FILE
 from splitcast.evaluation.backtest import load_inputs
-from splitcast.evaluation.schedule import Schedule
+from splitcast.evaluation.schedule import BacktestSchedule
 from splitcast.schema.time_grid import DAY_S
 
 PORTS_PER_CLUSTER = 100
@@ -97,7 +97,7 @@ def main(
     end_row = recorded.row_count - skip_days * day_rows
     dataset = recorded.select_rows(max(end_row - (history_days + days) * day_rows, 0), end_row)
     rows = range(dataset.row_count - days * day_rows, dataset.row_count)
-    schedule = Schedule(rows.start, rows, initial_updates)
+    schedule = BacktestSchedule(rows.start, rows, initial_updates)
     dirty = create_dirty_feed(manifest, dataset, rows)
     if live:
         results = run_live(topology, manifest, dataset, dirty, schedule, base_port)

@@ -22,7 +22,7 @@ from benchmarks.dirty_feed.checks import print_results
 from benchmarks.dirty_feed.faults import Scenario, copy_dataset, get_site_columns
 from splitcast.cli.options import EXISTING_DIRECTORY, EXISTING_FILE
 from splitcast.evaluation.backtest import load_inputs
-from splitcast.evaluation.schedule import Schedule
+from splitcast.evaluation.schedule import BacktestSchedule
 from splitcast.schema.time_grid import DAY_S, HOUR_S
 
 DURATION_S, RECOVERY_S, LEAD_IN_S = 5400, HOUR_S, 1800
@@ -256,7 +256,7 @@ def main(
         end_row = recorded.row_count - skip_days * day_rows
         clean = recorded.select_rows(max(end_row - (history_days + 2) * day_rows, 0), end_row)
         rows = range(clean.row_count - 2 * day_rows, clean.row_count)
-        schedule = Schedule(rows.start, rows, initial_updates, updates_per_hour=0)
+        schedule = BacktestSchedule(rows.start, rows, initial_updates, updates_per_hour=0)
         experiment = Experiment(manifest, clean, schedule, baseline_scores)
         cases = [case for case in CASES if case.target == target and case.quantity in quantities]
         has_passed &= print_results(experiment.run_cases(cases, thinned, cores))

@@ -13,7 +13,7 @@ from benchmarks.dirty_feed.backtest import run_scenarios
 from benchmarks.dirty_feed.faults import Scenario, copy_dataset, get_site_columns
 from splitcast.cli.options import EXISTING_DIRECTORY, EXISTING_FILE
 from splitcast.evaluation.backtest import load_inputs
-from splitcast.evaluation.schedule import Schedule
+from splitcast.evaluation.schedule import BacktestSchedule
 from splitcast.history.history import History
 from splitcast.schema.time_grid import DAY_S, HOUR_S
 
@@ -75,7 +75,7 @@ def main(topology, readings, cores):
         clean = recorded.select_rows(0, rows.stop)
         datasets = {1: clean} | {x: scale_readings(clean, x, first_row) for x in FACTORS[target]}
         scenarios = {str(key): Scenario(x, x, {}, [], []) for key, x in datasets.items()}
-        schedule = Schedule(first_row, rows, INITIAL_UPDATES, updates_per_hour=0)
+        schedule = BacktestSchedule(first_row, rows, INITIAL_UPDATES, updates_per_hour=0)
         runs = run_scenarios(manifest, scenarios, schedule, cores)
         for factor, sent in datasets.items():
             columns, flag_names, truths = slice(None), ["undecided"], {"true": clean}

@@ -4,7 +4,7 @@ import pytest
 from splitcast.evaluation.backtest import generate_forecasts, run_backtest
 from splitcast.evaluation.cases import Backtest
 from splitcast.evaluation.feeds import count_hidden_rows
-from splitcast.evaluation.schedule import Schedule
+from splitcast.evaluation.schedule import BacktestSchedule
 from tests.support.backtest import create_inputs
 
 ROWS = range(700, 768)
@@ -13,7 +13,9 @@ CONTROLS = ["trees", "shared_trees", "profile", "persistence"]
 
 @pytest.fixture
 def backtest(tmp_path):
-    return Backtest(*create_inputs(tmp_path, hours=8 * 24), Schedule(700, ROWS), member_ids=("b",))
+    return Backtest(
+        *create_inputs(tmp_path, hours=8 * 24), BacktestSchedule(700, ROWS), member_ids=("b",)
+    )
 
 
 def predict_controls(backtest):

@@ -5,7 +5,7 @@ from splitcast.errors import InputError
 from splitcast.evaluation.cases import Backtest
 from splitcast.evaluation.forecasts import Forecasts
 from splitcast.evaluation.report import build_report
-from splitcast.evaluation.schedule import Schedule
+from splitcast.evaluation.schedule import BacktestSchedule
 from splitcast.evaluation.scores import CONGESTION_SLICES, Scorer, build_labels
 from tests.support.backtest import create_inputs
 
@@ -14,7 +14,7 @@ ONES = np.ones((100, 3, 3, 3))
 
 
 def create_backtest(directory, rows=ROWS, **options):
-    return Backtest(*create_inputs(directory, **options), Schedule(rows.start, rows))
+    return Backtest(*create_inputs(directory, **options), BacktestSchedule(rows.start, rows))
 
 
 def test_each_slice_selects_its_labels_and_condition(tmp_path):

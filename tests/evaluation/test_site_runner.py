@@ -7,11 +7,13 @@ from msgspec.structs import replace
 from splitcast.evaluation.backtest import Backtest, plan_jobs
 from splitcast.evaluation.feeds import Feed
 from splitcast.evaluation.parallel import run_jobs
-from splitcast.evaluation.schedule import Schedule
+from splitcast.evaluation.schedule import BacktestSchedule
 from splitcast.evaluation.site_runner import BacktestSite, RunOptions, generate_pauses
 from tests.support.backtest import create_inputs
 
-SCHEDULE = Schedule(150, scored_rows=range(150, 190), initial_updates=20, updates_per_hour=8)
+SCHEDULE = BacktestSchedule(
+    150, scored_rows=range(150, 190), initial_updates=20, updates_per_hour=8
+)
 UPDATE_COUNT = 20 + 39 * 2
 
 
@@ -34,7 +36,7 @@ def test_predictions_are_identical_for_any_core_count(inputs):
 
 def test_a_reading_changes_no_forecast_before_its_interval_ends(tmp_path):
     manifest, dataset = create_inputs(tmp_path, hours=16 * 24)
-    schedule = Schedule(1450, range(1450, 1490), initial_updates=20, updates_per_hour=8)
+    schedule = BacktestSchedule(1450, range(1450, 1490), initial_updates=20, updates_per_hour=8)
     original = run_sites(manifest, dataset, schedule)
     dataset.target_values[1470:, :3] += 25
     for site_id, changed in run_sites(manifest, dataset, schedule).items():

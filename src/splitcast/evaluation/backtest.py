@@ -17,7 +17,7 @@ from splitcast.evaluation.feeds import HIDDEN_S
 from splitcast.evaluation.forecasts import Forecasts
 from splitcast.evaluation.parallel import Frames, Job, ProgressCallback, SiteProgram, run_jobs
 from splitcast.evaluation.scores import Scorer, Scores
-from splitcast.evaluation.site_runner import RunOptions, count_rounds, run_site
+from splitcast.evaluation.site_runner import RunOptions, count_rounds, run_backtest_site
 from splitcast.evaluation.trees import run_trees
 from splitcast.ingest.files import read_readings_file
 from splitcast.ingest.samples.source import SourceDescription
@@ -135,7 +135,7 @@ def plan_jobs(
     key: Any,
     backtest: Backtest,
     options: RunOptions,
-    runner: Callable[..., Generator[Frames, Frames, Any]] = run_site,
+    runner: Callable[..., Generator[Frames, Frames, Any]] = run_backtest_site,
 ) -> list[Job]:
     """Return one job for the sites that have neighbors, and one for each other scored site."""
     sites, scored_ids = backtest.manifest.sites, backtest.list_scored_sites()

@@ -6,7 +6,7 @@ from splitcast.evaluation.dataset import Dataset
 from splitcast.evaluation.feeds import count_hidden_rows
 from splitcast.evaluation.forecasts import Forecasts
 from splitcast.evaluation.series import (
-    Series,
+    BinSeries,
     apply_feed_delays,
     compute_window_means,
     fill_missing,
@@ -20,7 +20,7 @@ class Baselines:
     """Forecasts of one quantity at the origins `scored_rows`."""
 
     def __init__(self, dataset: Dataset, quantity: Quantity, scored_rows: range) -> None:
-        series = Series(dataset, quantity)
+        series = BinSeries(dataset, quantity)
         is_source = (series.ages > 0) & (series.ages <= dataset.parameters.history_days)
         profile = series.average_days(series.day_weights * is_source)
         for _ in range(2):  # a triangular kernel of 5 bins

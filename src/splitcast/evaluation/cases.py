@@ -14,7 +14,7 @@ from splitcast.evaluation.input_faults import (
     corrupt_readings,
     remove_readings,
 )
-from splitcast.evaluation.schedule import Schedule
+from splitcast.evaluation.schedule import BacktestSchedule
 from splitcast.model.config import ModelConfig
 from splitcast.region.manifest import Manifest, SiteEntry
 from splitcast.region.membership import get_detector_owners
@@ -43,7 +43,7 @@ SMALL_DETECTOR_COUNT = 3
 class Backtest:
     manifest: Manifest
     dataset: Dataset
-    schedule: Schedule
+    schedule: BacktestSchedule
     model: ModelConfig = field(default_factory=ModelConfig)
     member_ids: tuple[str, ...] = ()  # the scored sites; empty for all
     true_dataset: Dataset | None = None  # the source of the labels, if `dataset` has faults

@@ -22,8 +22,8 @@ from splitcast.evaluation.reconstruction import (
     reconstruct_from_known_rows,
     standardize_columns,
 )
-from splitcast.evaluation.schedule import Schedule
-from splitcast.evaluation.series import Series, compute_window_means, fill_missing
+from splitcast.evaluation.schedule import BacktestSchedule
+from splitcast.evaluation.series import BinSeries, compute_window_means, fill_missing
 from splitcast.evaluation.site_runner import RunOptions
 from splitcast.protocol.messages import BATCH_SIZE, MessageKind
 from splitcast.region.manifest import Manifest
@@ -64,7 +64,7 @@ def measure_leakage(
     first_day = max(0, day_count - ATTACKED_DAYS)
     attacked = dataset.select_rows(first_day * day_rows, row_count)
     check_site_readings(pair, attacked, f"on days {first_day + 1} to {day_count}")
-    schedule = Schedule(row_count, range(row_count, row_count + 1), update_count)
+    schedule = BacktestSchedule(row_count, range(row_count, row_count + 1), update_count)
     backtests = {
         name: Backtest(
             *build_case(manifest, dataset, site_id, observer_id, CASES[name]),
@@ -178,7 +178,7 @@ def _compute_known_profile(dataset: Dataset, known_count: int) -> Float64s:
     """Return [row, detector]: the mean of the other days before row `known_count`."""
     known = dataset.select_detectors(dataset.detector_ids)  # a copy
     known.target_values[known_count:] = np.nan
-    series = Series(known, dataset.parameters.target)
+    series = BinSeries(known, dataset.parameters.target)
     profile = series.average_days(series.day_weights * (series.ages != 0))
     profile = compute_window_means(profile, -1, 1)
     return fill_missing(profile[1 : dataset.row_count + 1], 0).astype(float)

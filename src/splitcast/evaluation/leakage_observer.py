@@ -9,7 +9,7 @@ from splitcast.evaluation.dataset import Dataset
 from splitcast.evaluation.feeds import Feed
 from splitcast.evaluation.metrics import Float64s
 from splitcast.evaluation.parallel import Frames
-from splitcast.evaluation.schedule import Schedule
+from splitcast.evaluation.schedule import BacktestSchedule
 from splitcast.evaluation.site_runner import BacktestSite, RunOptions
 from splitcast.protocol.batch_schedule import get_batch_origins, get_quantity_index
 from splitcast.protocol.messages import (
@@ -37,7 +37,11 @@ class Observations(NamedTuple):
 
 
 def observe_neighbor(
-    manifest: Manifest, site_id: str, dataset: Dataset, schedule: Schedule, options: RunOptions
+    manifest: Manifest,
+    site_id: str,
+    dataset: Dataset,
+    schedule: BacktestSchedule,
+    options: RunOptions,
 ) -> Generator[Frames, Frames, Observations]:
     """Run a site, and average what it receives per sample over the second half of the updates."""
     shape = (dataset.row_count, LIVE_ROW_COUNT)
@@ -67,11 +71,11 @@ def observe_neighbor(
             np.add.at(counts[message.kind], cells, 1)
     return Observations(
         {kind: _join_payloads(sums[kind] / np.maximum(counts[kind], 1)) for kind in BATCH_OFFSETS},
-        _replay_live_embeddings(site, dataset) if options.is_scored else None,
+        _compute_live_embeddings(site, dataset) if options.is_scored else None,
     )
 
 
-def _replay_live_embeddings(site: BacktestSite, dataset: Dataset) -> Float64s:
+def _compute_live_embeddings(site: BacktestSite, dataset: Dataset) -> Float64s:
     """Return what the trained encoder sends to the only neighbor as each row arrives."""
     forecaster, feed = site.engine.model.create_forecaster(), Feed(dataset)
     payloads: list[bytes | None] = []

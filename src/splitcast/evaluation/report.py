@@ -91,7 +91,7 @@ def build_report(scores: Scores) -> dict[str, Any]:
         "onset_calibration_error": {
             x: compute_calibration_error(item).tolist() for x, item in onsets.items()
         },
-        "sites": {site_id: _describe_site(scores, site_id) for site_id in site_ids},
+        "sites": {site_id: _describe_site_scores(scores, site_id) for site_id in site_ids},
         "mae_by_block": {
             variant: item.compute_mae(np.eye(len(item.error_sums))).tolist()
             for variant, slices in totals.items()
@@ -125,7 +125,7 @@ def _compute_means(scores: Scores, keys: dict[str, str]) -> dict[str, dict[str, 
     }
 
 
-def _describe_site(scores: Scores, site_id: str) -> dict[str, Any]:
+def _describe_site_scores(scores: Scores, site_id: str) -> dict[str, Any]:
     totals = {variant: sites[site_id]["all"] for variant, sites in scores.totals.items()}
     entry: dict[str, Any] = {
         "mae": {variant: item.compute_mae().tolist() for variant, item in totals.items()},

@@ -16,7 +16,7 @@ MIN_UPDATES_PER_INTERVAL = 2
 
 
 @dataclass(frozen=True)
-class Schedule:
+class BacktestSchedule:
     training_row_count: int  # rows revealed before the walk forward begins
     scored_rows: range  # origins; the forecast at origin row `r` has seen the rows before `r`
     initial_updates: int = DEFAULT_INITIAL_UPDATES
@@ -44,8 +44,8 @@ def build_schedule(
     span: Span = "last",
     initial_updates: int = DEFAULT_INITIAL_UPDATES,
     updates_per_hour: int = DEFAULT_UPDATES_PER_HOUR,
-) -> Schedule:
+) -> BacktestSchedule:
     """Train on the first 60% of the rows, and score the middle or the last 20%."""
     middle_start, last_start = row_count * 3 // 5, row_count * 4 // 5
     scored_rows = {"middle": range(middle_start, last_start), "last": range(last_start, row_count)}
-    return Schedule(middle_start, scored_rows[span], initial_updates, updates_per_hour)
+    return BacktestSchedule(middle_start, scored_rows[span], initial_updates, updates_per_hour)

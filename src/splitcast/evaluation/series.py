@@ -53,7 +53,7 @@ def fill_missing(values: Floats, fallback: Floats | float) -> Floats:
     return np.where(np.isfinite(values), values, fallback).astype(np.float32, copy=False)
 
 
-class Series:
+class BinSeries:
     """One quantity as [row, detector]. Row r is the bin that ends at origin row r.
 
     The rows continue for an hour after the dataset, so that every horizon has a profile.

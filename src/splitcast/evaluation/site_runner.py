@@ -19,7 +19,7 @@ from splitcast.evaluation.dataset import Dataset
 from splitcast.evaluation.feeds import create_feeds
 from splitcast.evaluation.forecasts import Forecasts, stack_forecasts
 from splitcast.evaluation.parallel import Frames
-from splitcast.evaluation.schedule import Schedule
+from splitcast.evaluation.schedule import BacktestSchedule
 from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import Forecaster
@@ -150,8 +150,12 @@ class BacktestSite:
         ]
 
 
-def run_site(
-    manifest: Manifest, site_id: str, dataset: Dataset, schedule: Schedule, options: RunOptions
+def run_backtest_site(
+    manifest: Manifest,
+    site_id: str,
+    dataset: Dataset,
+    schedule: BacktestSchedule,
+    options: RunOptions,
 ) -> Generator[Frames, Frames, SiteResult]:
     """Run `schedule`, revealing `dataset` (the site's own detectors) only as its time comes.
 
@@ -184,7 +188,7 @@ def run_site(
     )
 
 
-def count_rounds(dataset: Dataset, schedule: Schedule, options: RunOptions) -> int:
+def count_rounds(dataset: Dataset, schedule: BacktestSchedule, options: RunOptions) -> int:
     return sum(
         1 if options.is_frozen and row > schedule.training_row_count else update_count
         for row, update_count in schedule.iterate_stages(dataset)

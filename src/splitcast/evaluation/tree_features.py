@@ -10,7 +10,7 @@ from functools import cached_property
 import numpy as np
 
 from splitcast.evaluation.dataset import Dataset
-from splitcast.evaluation.series import Series, compute_window_means, fill_missing, shift_rows
+from splitcast.evaluation.series import BinSeries, compute_window_means, fill_missing, shift_rows
 from splitcast.region.manifest import Link
 from splitcast.schema.arrays import Floats, Integers
 from splitcast.schema.quantities import Quantity
@@ -26,7 +26,7 @@ MIN_COPIED_TOTAL = 5  # smaller bin totals equal those of another day by chance
 EPSILON = 1e-6
 
 
-class Deviations(Series):
+class Deviations(BinSeries):
     """A series relative to its profile. Every statistic is of the rows before `fit_row`.
 
     A profile excludes its own day, and reads later days only if they end before `fit_row`.

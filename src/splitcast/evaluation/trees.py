@@ -48,7 +48,7 @@ MAX_ROUNDED_COUNT = 10  # vehicles per bin; the median of a count is an integer
 Samples = tuple[Integers, Integers]  # rows and detector columns
 
 
-class Problem(NamedTuple):
+class RegressionData(NamedTuple):
     """One horizon. The trees predict (label - baseline) / unit."""
 
     training_inputs: Floats
@@ -127,7 +127,7 @@ class TreeInputs:
                 forecast += item.unit * np.asarray(corrections).reshape(forecast.shape)
         return np.dstack(forecasts).clip(0)
 
-    def _build_problem(self, lag: int, lead: int, sample_count: int) -> Problem:
+    def _build_problem(self, lag: int, lead: int, sample_count: int) -> RegressionData:
         series = self._series
         rows = np.arange(len(series.values))
         folds = rows // series.day_rows % tree_features.FOLD_COUNT
@@ -159,7 +159,9 @@ class TreeInputs:
         count = len(training[0])
         targets = ((labels - baseline) / unit)[training]
         origins = self._origins
-        return Problem(inputs[:count], targets, inputs[count:], baseline[origins], unit[origins])
+        return RegressionData(
+            inputs[:count], targets, inputs[count:], baseline[origins], unit[origins]
+        )
 
 
 def _fit_linear_baseline(
