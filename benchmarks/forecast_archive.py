@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from splitcast.admin.api_client import send_request
 from splitcast.archive import store as tables
 from splitcast.archive.recorder import RECENT_ORIGIN_COUNT, ForecastRecorder
-from splitcast.archive.records import Layout, build_records
+from splitcast.archive.records import RecordLayout, build_records
 from splitcast.archive.scoring import TOTALS_SHAPE
 from splitcast.history.history import History
 from splitcast.schema.forecast import Forecast
@@ -48,7 +48,10 @@ def fill_archive(configuration: SiteConfiguration, day_count: int, end: int) -> 
     """Write `day_count` days of forecasts, and a year of hourly totals."""
     forecast, unit = build_forecast(configuration, end), configuration.manifest.parameters.unit
     record, comparison = build_records(forecast, forecast, [forecast.values * 1.01] * 2)
-    layout, totals = Layout(unit, forecast.detector_ids), np.full(TOTALS_SHAPE, 600.0).tobytes()
+    layout, totals = (
+        RecordLayout(unit, forecast.detector_ids),
+        np.full(TOTALS_SHAPE, 600.0).tobytes(),
+    )
     with closing(tables.ArchiveStore(configuration.state_directory, unit, is_writer=True)) as store:
         for hour in range(end // HOUR_S * HOUR_S - 365 * DAY_S, end, HOUR_S):
             with store.begin_write():

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from splitcast.archive.gain import build_gain_report, compute_period_gain, format_gain_report
-from splitcast.archive.records import Layout
+from splitcast.archive.records import RecordLayout
 from splitcast.archive.store import HOURLY_TOTALS, ArchiveStore
 from splitcast.schema.readings import ReadingBlock
 from splitcast.schema.time_grid import DAY_S, HOUR_S
@@ -88,7 +88,7 @@ def test_report_scores_the_congestion_probability_and_reads_totals_without_it(tm
     site.record_forecast(START - HOUR_S)
     store = ArchiveStore(tmp_path / "state", site.parameters.unit, is_writer=True)
     with closing(store), store.begin_write():  # as release 0.4.0 stored an hour
-        layout, totals = Layout(store.unit, ()), np.full((2, 4, 3), 7.0).tobytes()
+        layout, totals = RecordLayout(store.unit, ()), np.full((2, 4, 3), 7.0).tobytes()
         store.put_record(HOURLY_TOTALS, START - 2 * HOUR_S, layout, totals)
     report = site.build_gain_report()
     assert (report.congestion, report.periods["month"].label_count) == (None, 21)

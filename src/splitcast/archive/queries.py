@@ -8,7 +8,7 @@ from typing import Annotated
 import numpy as np
 from msgspec import UNSET, Meta, Struct, UnsetType
 
-from splitcast.archive.records import Layout, unpack_codes
+from splitcast.archive.records import RecordLayout, unpack_codes
 from splitcast.archive.store import FORECASTS, ArchiveStore
 from splitcast.schema.forecast_schema import Mode
 from splitcast.schema.quantities import HORIZONS_MIN
@@ -54,7 +54,7 @@ def read_forecasts(
     field_names: Collection[str] = (),
 ) -> Iterator[ArchivedForecast]:
     """Yield the forecasts with start <= origin < end. A detector is omitted before it existed."""
-    selected_layout: Layout | None = None
+    selected_layout: RecordLayout | None = None
     for origin, layout, record in store.read_records(FORECASTS, start, end):
         if layout is not selected_layout:
             selected_layout = layout

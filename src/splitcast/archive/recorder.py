@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from splitcast.archive.records import PREDICTORS, Layout, build_records
+from splitcast.archive.records import PREDICTORS, RecordLayout, build_records
 from splitcast.archive.scoring import RunningErrors, compute_hourly_totals, compute_running_errors
 from splitcast.archive.store import (
     ARCHIVE_DIRECTORY,
@@ -19,7 +19,7 @@ from splitcast.archive.store import (
     RECENT_COMPARISONS,
     SAMPLED_COMPARISONS,
     ArchiveStore,
-    Table,
+    RecordTable,
 )
 from splitcast.errors import CorruptStoreError
 from splitcast.history.baselines import predict_persistence, predict_profile
@@ -176,7 +176,7 @@ class ForecastRecorder:
                     and store.find_time(FORECASTS, forecast.origin + 1) == forecast.origin
                 ):
                     continue
-                layout = Layout(source.parameters.unit, forecast.detector_ids)
+                layout = RecordLayout(source.parameters.unit, forecast.detector_ids)
                 record, comparison = build_records(forecast, fallback, baselines)
                 store.put_record(FORECASTS, forecast.origin, layout, record)
                 store.put_record(RECENT_COMPARISONS, forecast.origin, layout, comparison)
@@ -215,7 +215,7 @@ def _update_hourly_totals(store: ArchiveStore, history: History, origin: int) ->
         totals = compute_hourly_totals(
             store, history, max(day_end - DAY_S, oldest), min(day_end, origin + 1)
         )
-        layout = Layout(store.unit, ())
+        layout = RecordLayout(store.unit, ())
         with store.begin_write():
             for hour, hour_totals in totals.items():
                 store.put_record(HOURLY_TOTALS, hour, layout, hour_totals.astype("<f8").tobytes())
@@ -232,7 +232,7 @@ def _delete_expired(store: ArchiveStore, configuration: SiteConfiguration, now: 
             _delete_forecasts(store, min(oldest + HOUR_S, expiry), now)
 
 
-def _find_expiry(store: ArchiveStore, table: Table[Any], end: int, duration_s: int) -> int:
+def _find_expiry(store: ArchiveStore, table: RecordTable[Any], end: int, duration_s: int) -> int:
     """Return the time duration_s before end, not counting gaps of over a day between the rows.
 
     Any such gap may be the jump of a wrong clock that the site and its feed share.

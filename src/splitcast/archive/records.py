@@ -16,7 +16,7 @@ OUTAGE_FLAG = "stale"
 Float = TypeVar("Float", np.float32, np.float64)
 
 
-class Layout(Struct, frozen=True):
+class RecordLayout(Struct, frozen=True):
     """What the arrays of a record refer to. It changes only with the manifest."""
 
     unit: str

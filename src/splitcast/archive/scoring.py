@@ -12,7 +12,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitcast.archive.records import PREDICTORS, ComparisonRecord, unpack_codes
-from splitcast.archive.store import RECENT_COMPARISONS, SAMPLED_COMPARISONS, ArchiveStore, Table
+from splitcast.archive.store import (
+    RECENT_COMPARISONS,
+    SAMPLED_COMPARISONS,
+    ArchiveStore,
+    RecordTable,
+)
 from splitcast.history.congestion import CONGESTED_RATIO, compute_free_flow_speeds
 from splitcast.history.history import History
 from splitcast.schema.arrays import Floats
@@ -123,7 +128,7 @@ def _round_mean_error(total: float, label_count: float, decimal_count: int) -> f
 
 def _read_errors(
     store: ArchiveStore,
-    table: Table[ComparisonRecord],
+    table: RecordTable[ComparisonRecord],
     history: History,
     start: int,
     end: int,

@@ -19,7 +19,7 @@ from typing import Any, Generic, NamedTuple, TypeVar
 
 from msgspec import msgpack
 
-from splitcast.archive.records import ComparisonRecord, ForecastRecord, Layout
+from splitcast.archive.records import ComparisonRecord, ForecastRecord, RecordLayout
 from splitcast.errors import CorruptStoreError, StorageError
 from splitcast.schema.quantities import UNITS, UNSPECIFIED_UNIT
 from splitcast.storage.common.checksums import CHECKSUM_SIZE, add_checksum, verify_checksum
@@ -40,19 +40,26 @@ logger = logging.getLogger(__name__)
 _index_creation_lock = threading.Lock()  # closing a file ends the locks that SQLite holds on it
 
 
-class Table(NamedTuple, Generic[Record]):
+class RecordTable(NamedTuple, Generic[Record]):
     """Rows of a time in Unix seconds, a layout and a checksummed record."""
 
     name: str
     decoder: "msgpack.Decoder[Record]"
 
 
-FORECASTS = Table("forecasts", msgpack.Decoder(ForecastRecord))  # every origin
-RECENT_COMPARISONS = Table("recent_comparisons", msgpack.Decoder(ComparisonRecord))
-SAMPLED_COMPARISONS = Table("sampled_comparisons", msgpack.Decoder(ComparisonRecord))  # one per bin
-HOURLY_TOTALS = Table("hourly_totals", msgpack.Decoder(bytes))  # see scoring.py
+FORECASTS = RecordTable("forecasts", msgpack.Decoder(ForecastRecord))  # every origin
+RECENT_COMPARISONS = RecordTable("recent_comparisons", msgpack.Decoder(ComparisonRecord))
+SAMPLED_COMPARISONS = RecordTable(
+    "sampled_comparisons", msgpack.Decoder(ComparisonRecord)
+)  # one per bin
+HOURLY_TOTALS = RecordTable("hourly_totals", msgpack.Decoder(bytes))  # see scoring.py
 
-TABLES: tuple[Table[Any], ...] = (FORECASTS, RECENT_COMPARISONS, SAMPLED_COMPARISONS, HOURLY_TOTALS)
+TABLES: tuple[RecordTable[Any], ...] = (
+    FORECASTS,
+    RECENT_COMPARISONS,
+    SAMPLED_COMPARISONS,
+    HOURLY_TOTALS,
+)
 
 _CREATE_LAYOUTS = "CREATE TABLE IF NOT EXISTS layouts (id INTEGER PRIMARY KEY, record BLOB UNIQUE)"
 _CREATE_TABLE = (
@@ -93,8 +100,8 @@ class ArchiveStore:
         self.aliases = aliases or {}
         self._directory = state_directory / ARCHIVE_DIRECTORY
         self.unit = unit
-        self._layouts: dict[int, Layout | None] = {}
-        self._layout_ids: dict[Layout, int] = {}
+        self._layouts: dict[int, RecordLayout | None] = {}
+        self._layout_ids: dict[RecordLayout, int] = {}
         self._skipped_count = 0  # of corrupt records
         self._path = path = self._directory / DATABASE_FILE
         with self._translate_errors():
@@ -132,15 +139,17 @@ class ArchiveStore:
             self._layout_ids.clear()  # the rollback may have removed a layout
             raise
 
-    def put_record(self, table: Table[Record], time: int, layout: Layout, record: Record) -> None:
+    def put_record(
+        self, table: RecordTable[Record], time: int, layout: RecordLayout, record: Record
+    ) -> None:
         if layout not in self._layout_ids:
             self._layout_ids[layout] = self._store_layout(add_checksum(msgpack.encode(layout)))
         row = time, self._layout_ids[layout], add_checksum(msgpack.encode(record))
         self._connection.execute(f"REPLACE INTO {table.name} VALUES (?, ?, ?)", row)
 
     def read_records(
-        self, table: Table[Record], start: int = 0, end: int = MAX_TIME
-    ) -> Iterator[tuple[int, Layout, Record]]:
+        self, table: RecordTable[Record], start: int = 0, end: int = MAX_TIME
+    ) -> Iterator[tuple[int, RecordLayout, Record]]:
         """Yield the intact rows with start <= time < end, in time order."""
         query = f"SELECT * FROM {table.name} WHERE time >= ? AND time < ? ORDER BY time"
         pause_time = monotonic() + SCAN_SLICE_S
@@ -181,15 +190,15 @@ class ArchiveStore:
             deque(self.read_records(table), maxlen=0)
         return self._skipped_count
 
-    def find_time(self, table: Table[Record], end: int, offset: int = 0) -> int | None:
+    def find_time(self, table: RecordTable[Record], end: int, offset: int = 0) -> int | None:
         """Return the time of the newest row before `end`, or of the `offset`-th row before that."""
         query = f"SELECT time FROM {table.name} WHERE time < ? ORDER BY time DESC LIMIT 1 OFFSET ?"
         return self._read_integer(query, end, offset)
 
-    def find_oldest_time(self, table: Table[Record], start: int = 0) -> int | None:
+    def find_oldest_time(self, table: RecordTable[Record], start: int = 0) -> int | None:
         return self._read_integer(f"SELECT min(time) FROM {table.name} WHERE time >= ?", start)
 
-    def delete_records(self, table: Table[Record], end: int) -> None:
+    def delete_records(self, table: RecordTable[Record], end: int) -> None:
         self._connection.execute(f"DELETE FROM {table.name} WHERE time < ?", (end,))
 
     def get_byte_count(self) -> int:
@@ -243,12 +252,14 @@ class ArchiveStore:
             rows = self._connection.execute(query, parameters).fetchall()
         return rows[0][0] if rows else None
 
-    def _read_layout(self, layout_id: int) -> Layout | None:
+    def _read_layout(self, layout_id: int) -> RecordLayout | None:
         if layout_id not in self._layouts:
             query = "SELECT record FROM layouts WHERE id = ?"
             (blob,) = self._connection.execute(query, (layout_id,)).fetchone() or [b""]
-            layout = msgpack.decode(verify_checksum(blob, self._directory), type=Layout)
-            layout = Layout(layout.unit, tuple(self.aliases.get(x, x) for x in layout.detector_ids))
+            layout = msgpack.decode(verify_checksum(blob, self._directory), type=RecordLayout)
+            layout = RecordLayout(
+                layout.unit, tuple(self.aliases.get(x, x) for x in layout.detector_ids)
+            )
             self._layouts[layout_id] = layout if _is_same_scale(layout.unit, self.unit) else None
         return self._layouts[layout_id]
 

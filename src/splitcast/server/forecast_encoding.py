@@ -14,7 +14,7 @@ import orjson
 from splitcast.region.manifest import Manifest
 from splitcast.schema.forecast import Forecast
 from splitcast.schema.forecast_query import DEFAULT_VARIANT, Variant, resolve_detectors
-from splitcast.server.forecast_formats import LAYOUTS, Detectors, JsonLayout, Layout
+from splitcast.server.forecast_formats import LAYOUTS, Detectors, JsonLayout, ResponseLayout
 
 MAX_CACHED_VARIANTS = 32
 
@@ -54,7 +54,7 @@ class ForecastEncoder:
         self._site_responses: dict[Variant, bytes] = {}
         # These change with the content, which is everything but the numbers of the steps.
         self._content: object = None
-        self._layouts: dict[Variant, Layout] = {}
+        self._layouts: dict[Variant, ResponseLayout] = {}
 
     def encode_response(
         self, forecast: Forecast, detectors: bytes | None = None, variant: Variant = DEFAULT_VARIANT
@@ -114,7 +114,7 @@ class ForecastEncoder:
         self._site_responses.clear()
         self.forecast = forecast
 
-    def _create_layout(self, forecast: Forecast, variant: Variant) -> Layout:
+    def _create_layout(self, forecast: Forecast, variant: Variant) -> ResponseLayout:
         if len(self._layouts) >= MAX_CACHED_VARIANTS:
             evicted = random.choice(list(self._layouts))  # a cycle of variants defeats any order
             del self._layouts[evicted]

@@ -44,7 +44,7 @@ class Detectors:
         self.json_prefixes = [b"],%b:[" % orjson.dumps(each) for each in detector_ids]
 
 
-class Layout(ABC):
+class ResponseLayout(ABC):
     content_type: bytes
     entries: dict[bytes, bytes]  # by percent-encoded detector id
 
@@ -84,7 +84,7 @@ class Layout(ABC):
         """`tags` is an unclosed JSON object, and `keys` selects from `entries`."""
 
 
-class JsonLayout(Layout):
+class JsonLayout(ResponseLayout):
     """An entry starts with the two bytes `],`, which end the previous one."""
 
     content_type = JSON_CONTENT_TYPE
@@ -131,7 +131,7 @@ class JsonLayout(Layout):
         )
 
 
-class CsvLayout(Layout):
+class CsvLayout(ResponseLayout):
     """One row per detector. Every row ends with the tags, so that it can be used alone (P3)."""
 
     content_type = b"text/csv; charset=utf-8"
@@ -168,7 +168,7 @@ class CsvLayout(Layout):
         return self._template % (len(body), body)
 
 
-class GeoJsonLayout(Layout):
+class GeoJsonLayout(ResponseLayout):
     """A FeatureCollection (RFC 7946) with flat properties, and the tags as foreign members."""
 
     content_type = b"application/geo+json"
@@ -200,7 +200,11 @@ class GeoJsonLayout(Layout):
         return self._template % (len(body), body)
 
 
-LAYOUTS: dict[str, type[Layout]] = {"json": JsonLayout, "csv": CsvLayout, "geojson": GeoJsonLayout}
+LAYOUTS: dict[str, type[ResponseLayout]] = {
+    "json": JsonLayout,
+    "csv": CsvLayout,
+    "geojson": GeoJsonLayout,
+}
 
 
 def _format_time(timestamp: int | None) -> str | None:
