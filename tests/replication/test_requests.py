@@ -1,6 +1,6 @@
 from unittest.mock import Mock
 
-from splitcast.replication.requests import Outcome, Requests
+from splitcast.replication.requests import RequestOutcome, Requests
 from splitcast.replication.timing import Timing
 
 
@@ -17,4 +17,4 @@ def test_abandoned_request_is_not_proposed_to_the_next_leader():
     proposals = [call.args[0] for call in node.route_proposal.call_args_list]
     expected = [(b"first", 0), (b"second", 1), (b"second", 0)]
     assert [(each.command, each.previous_number) for each in proposals] == expected
-    assert requests.take_outcomes(2) == [Outcome("abandoned", "timeout")]
+    assert requests.take_outcomes(2) == [RequestOutcome("abandoned", "timeout")]

@@ -32,7 +32,7 @@ from splitcast.replication.follower import Follower
 from splitcast.replication.leader import MAX_COMMAND_BYTES
 from splitcast.replication.leases import ReadLease
 from splitcast.replication.messages import Handover, Message, Step
-from splitcast.replication.requests import Outcome, Request
+from splitcast.replication.requests import Request, RequestOutcome
 from splitcast.replication.timing import Timing
 from splitcast.system.clocks import read_monotonic
 
@@ -116,7 +116,7 @@ class ReplicaService:
         self._has_disk_error = False
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
-        self._outcomes: dict[str, asyncio.Future[Outcome]] = {}
+        self._outcomes: dict[str, asyncio.Future[RequestOutcome]] = {}
         self._conditions: dict[asyncio.Future[None], Callable[[], object]] = {}
         links.receive_message = self._receive_message
 
@@ -178,7 +178,7 @@ class ReplicaService:
         election_timeout_s: float = ELECTION_TIMEOUT_S,
         *,
         is_abandoned: Callable[[], bool] = bool,
-    ) -> Outcome:
+    ) -> RequestOutcome:
         """Raise ReplicaUnavailableError if the outcome is unknown."""
         if isinstance(request, bytes) and len(request) > MAX_COMMAND_BYTES:
             raise InputError(

@@ -14,7 +14,7 @@ from splitcast.replication.leases import ReadLease
 from splitcast.replication.log import Log, Write
 from splitcast.replication.messages import Outbox
 from splitcast.replication.node import Node
-from splitcast.replication.requests import Outcome, Requests
+from splitcast.replication.requests import RequestOutcome, Requests
 from splitcast.replication.timing import Timing
 
 
@@ -33,7 +33,7 @@ class Ready(NamedTuple):
     write: Write | None  # then call Node.confirm_write
     job: StoreJob | None  # then call finish_job, or Applier.fail_job
     snapshot_source: Follower | None  # fetch one from its leader, then call Applier.end_fetch
-    outcomes: list[Outcome]
+    outcomes: list[RequestOutcome]
     deadline: float
 
 

@@ -28,7 +28,7 @@ Status = Literal[
 ]
 
 
-class Outcome(NamedTuple):
+class RequestOutcome(NamedTuple):
     request_id: str
     status: Status
     result: bytes = b""  # of a command
@@ -49,7 +49,7 @@ class Requests:
     def __init__(self, node: Node, now: float) -> None:
         self._node = node
         self._pending: dict[str, _Pending] = {}
-        self._outcomes: list[Outcome] = []
+        self._outcomes: list[RequestOutcome] = []
         self._led_until = now  # when this replica last knew of a leader
         self._poll_time = math.inf
         self._probe_time = -math.inf
@@ -77,7 +77,7 @@ class Requests:
     def deliver_results(self, results: dict[str, bytes]) -> None:
         for request_id, result in results.items():
             if self._pending.pop(request_id, None):
-                self._outcomes.append(Outcome(request_id, "done", result))
+                self._outcomes.append(RequestOutcome(request_id, "done", result))
 
     def send_proposals(self, now: float) -> None:
         node, epoch = self._node, self._node.log.vote.epoch
@@ -104,12 +104,12 @@ class Requests:
             self._probe_time = now + node.timing.probe_period_s
             self._route_proposal(Proposal(epoch, node.incarnation, now))
 
-    def take_outcomes(self, now: float) -> list[Outcome]:
+    def take_outcomes(self, now: float) -> list[RequestOutcome]:
         self._led_until = max(self._led_until, min(now, self._node.access.expiry))
         outcomes, self._outcomes = self._outcomes, []
         for request_id, pending in list(self._pending.items()):
             if status := self._find_status(pending, now):
-                outcomes.append(Outcome(request_id, status))
+                outcomes.append(RequestOutcome(request_id, status))
                 del self._pending[request_id]
         if not self._pending:
             self._poll_time = math.inf

@@ -8,7 +8,7 @@ from functools import partial
 from splitcast.replication.configuration import BLOCK_PREFIX, GRANT_PREFIX, Change, Edits, Values
 from splitcast.replication.core import ReplicaCore
 from splitcast.replication.messages import Member, MemberChange
-from splitcast.replication.requests import Outcome, Request
+from splitcast.replication.requests import Request, RequestOutcome
 from splitcast.simulation.replicas.checks import Checker
 
 COMMAND_TIMEOUT_S = 10.0
@@ -61,7 +61,7 @@ class Clients:
             self._checker.removal_names.add(name)
         self._send_request(core, f"member-{next(self._numbers)}", change, callbacks, now)
 
-    def receive_outcome(self, outcome: Outcome) -> None:
+    def receive_outcome(self, outcome: RequestOutcome) -> None:
         if callbacks := self._callbacks.pop(outcome.request_id, None):
             on_success, on_conflict = callbacks
             if outcome.status == "done":
