@@ -49,7 +49,7 @@ def test_silent_name_and_silent_address_delay_no_connection(tmp_path, lookups):
             with suppress(TimeoutError):
                 await asyncio.wait_for(open_link(client, ["dead"], port), 0.05)
         listener = await loop.create_server(
-            lambda: link.Link(accepted.put_nowait), "127.0.0.2", port, ssl=server
+            lambda: link.ReplicaLink(accepted.put_nowait), "127.0.0.2", port, ssl=server
         )
         outbound = await open_link(client, ["alive"], port)
         inbound = await accepted.get()
@@ -66,7 +66,7 @@ def test_silent_name_and_silent_address_delay_no_connection(tmp_path, lookups):
 def test_idle_link_notices_that_its_peer_has_dropped_the_connection():
     async def drop_connection(listener):
         loop = asyncio.get_running_loop()
-        _, outbound = await loop.create_connection(link.Link, *listener.getsockname())
+        _, outbound = await loop.create_connection(link.ReplicaLink, *listener.getsockname())
         with closing(outbound):
             with listener.accept()[0] as accepted:
                 accepted.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, 1)  # closing then sends nothing

@@ -17,7 +17,7 @@ from splitcast.replica.control import (
     Request,
     VerifyStores,
 )
-from splitcast.replica.link import Link
+from splitcast.replica.link import ReplicaLink
 from splitcast.replication.configuration import Change, Configuration
 from splitcast.replication.messages import MemberChange
 from splitcast.schema.replication_status import ReplicationStatus
@@ -31,7 +31,7 @@ async def answer_request(
     configuration: ConfigurationService,
     get_status: Callable[[], ReplicationStatus],
     get_site_status: Callable[[], SiteStatus],
-    link: Link,
+    link: ReplicaLink,
 ) -> None:
     service, result, current, cause = configuration.service, b"", None, None
     frame = await link.read_frame()

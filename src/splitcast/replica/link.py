@@ -45,10 +45,10 @@ class Greeting(Struct, frozen=True):
     version: int = WIRE_VERSION
 
 
-class Link(asyncio.Protocol):
+class ReplicaLink(asyncio.Protocol):
     """Not a stream, whose reader would get each message one iteration of a busy loop later."""
 
-    def __init__(self, on_connected: Callable[["Link"], object] = lambda _: None) -> None:
+    def __init__(self, on_connected: Callable[["ReplicaLink"], object] = lambda _: None) -> None:
         self.peer_chain: Chain = []
         self._on_connected = on_connected
         self._buffer = bytearray()
@@ -191,10 +191,10 @@ async def open_link(
     greeting: Greeting,
     find_refusal: Callable[[Chain, str], str | None],
     server_name: str | None = None,
-) -> Link:
+) -> ReplicaLink:
     """Dial all addresses of `hosts` at once, since any of them may drop packets."""
     loop = asyncio.get_running_loop()
-    attempts: dict[str, asyncio.Task[tuple[asyncio.Transport, Link]]] = {}
+    attempts: dict[str, asyncio.Task[tuple[asyncio.Transport, ReplicaLink]]] = {}
     try:
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
             while True:
@@ -202,7 +202,7 @@ async def open_link(
                 for _, address in chain(*resolved):
                     if (host := socket.getnameinfo(address, NUMERIC_FLAGS)[0]) not in attempts:
                         connection = loop.create_connection(
-                            Link, host, port, ssl=context, server_hostname=server_name
+                            ReplicaLink, host, port, ssl=context, server_hostname=server_name
                         )
                         attempts[host] = loop.create_task(connection)
                 if pending := [each for each in attempts.values() if not each.done()]:

@@ -21,8 +21,8 @@ from splitcast.replica.link import (
     LINK_ERRORS,
     WIRE_VERSION,
     Greeting,
-    Link,
     Purpose,
+    ReplicaLink,
     open_link,
 )
 from splitcast.replication.configuration import Configuration
@@ -54,7 +54,7 @@ class ReplicaLinks:
 
     def __init__(self, directory: Path, settings: ReplicaSettings, log: Log) -> None:
         self.own_key = keys.read_own_chain(directory)[-1]
-        self.services: dict[Purpose, Callable[[Link], Awaitable[None]]] = {}
+        self.services: dict[Purpose, Callable[[ReplicaLink], Awaitable[None]]] = {}
         self.bytes_sent = 0
         self.version_error: str | None = None  # of the last connection that was refused for it
         self.refusing_names: set[str] = set()  # whose machines run, but do not listen
@@ -65,13 +65,13 @@ class ReplicaLinks:
         self._client_context = keys.create_tls_context(directory, ssl.PROTOCOL_TLS_CLIENT)
         self._server_context = keys.create_tls_context(directory, ssl.PROTOCOL_TLS_SERVER)
         self._senders: dict[str, ReplicaSettings] = {}
-        self._inbound: dict[tuple[str, Purpose], Link] = {}
-        self._outbound: dict[tuple[str, str, int, Purpose], Link | deque[Message]] = {}
+        self._inbound: dict[tuple[str, Purpose], ReplicaLink] = {}
+        self._outbound: dict[tuple[str, str, int, Purpose], ReplicaLink | deque[Message]] = {}
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def listen(self, listener: socket.socket) -> None:
         await asyncio.get_running_loop().create_server(
-            lambda: Link(lambda link: self.start_task(self._accept_link(link))),
+            lambda: ReplicaLink(lambda link: self.start_task(self._accept_link(link))),
             sock=listener,
             ssl=self._server_context,
             ssl_handshake_timeout=CONNECT_TIMEOUT_S,
@@ -85,10 +85,10 @@ class ReplicaLinks:
     def send_messages(self, messages: Outbox, members: dict[str, Member]) -> None:
         """Write once to each connection, so that its recipient wakes once."""
         self._members |= members
-        batches: dict[Link, list[Message]] = {}
+        batches: dict[ReplicaLink, list[Message]] = {}
         for recipient, message in messages:
             route = self._find_route(recipient, message)
-            if isinstance(route, Link):
+            if isinstance(route, ReplicaLink):
                 batches.setdefault(route, []).append(message)
             elif route is not None:
                 route.append(message)
@@ -102,17 +102,17 @@ class ReplicaLinks:
             links = [(key[0], link) for key, link in self._outbound.items()]
             links += [(key[0], link) for key, link in self._inbound.items()]
             for name, link in links:
-                if isinstance(link, Link) and self._find_refusal(link.peer_chain, name):
+                if isinstance(link, ReplicaLink) and self._find_refusal(link.peer_chain, name):
                     link.abort()
 
-    def find_service_refusal(self, link: Link) -> str | None:
+    def find_service_refusal(self, link: ReplicaLink) -> str | None:
         """Return why the other end may not send commands or get a snapshot."""
         if link.peer_chain[-1:] == [self.own_key]:  # a command in this directory, even if removed
             return None
         name = link.peer_chain[-1].name if link.peer_chain else ""
         return self._build_registry().find_refusal(link.peer_chain, name)
 
-    async def open_snapshot_link(self, leader: str) -> Link:
+    async def open_snapshot_link(self, leader: str) -> ReplicaLink:
         sender, greeting = self._senders[leader], Greeting("snapshot", self._settings, leader)
         return await self._open_link(sender.host, sender.port, greeting)
 
@@ -124,7 +124,7 @@ class ReplicaLinks:
 
     async def _open_link(
         self, host: str, port: int, greeting: Greeting, server_name: str | None = None
-    ) -> Link:
+    ) -> ReplicaLink:
         context = self._client_context
         return await open_link(context, [host], port, greeting, self._find_refusal, server_name)
 
@@ -143,7 +143,7 @@ class ReplicaLinks:
         removals = keys.Registry({}, self._log.committed_group.removed_names)
         return self._registry.merge_registry(logged).merge_registry(removals)
 
-    def _find_route(self, recipient: str, message: Message) -> Link | deque[Message] | None:
+    def _find_route(self, recipient: str, message: Message) -> ReplicaLink | deque[Message] | None:
         is_bulk = isinstance(message, Proposal) or (
             isinstance(message, Append) and (message.entries or message.is_probe)
         )
@@ -157,7 +157,9 @@ class ReplicaLinks:
             self._get_outbound(recipient, self._members[recipient], "bulk")
         return self._get_outbound(recipient, self._members[recipient], purpose)
 
-    def _get_outbound(self, name: str, member: Member, purpose: Purpose) -> Link | deque[Message]:
+    def _get_outbound(
+        self, name: str, member: Member, purpose: Purpose
+    ) -> ReplicaLink | deque[Message]:
         key = name, member.host, member.port, purpose
         if key not in self._outbound:
             queue = self._outbound[key] = deque(maxlen=MAX_QUEUED_MESSAGES)
@@ -203,7 +205,7 @@ class ReplicaLinks:
             if isinstance(message, Append | VoteRequest):
                 yield VoteRequest(message.epoch, True, 0.0, self._log.get_last_position())
 
-    async def _accept_link(self, link: Link) -> None:
+    async def _accept_link(self, link: ReplicaLink) -> None:
         with suppress(*LINK_ERRORS), closing(link):
             greeting = await link.read_record(Greeting)
             if greeting.version != WIRE_VERSION:

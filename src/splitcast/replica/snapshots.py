@@ -11,7 +11,7 @@ from msgspec import Struct, msgpack
 
 from splitcast.errors import CorruptStoreError, SplitcastError, StorageError
 from splitcast.ipc.channel import Channel
-from splitcast.replica.link import LINK_ERRORS, Link
+from splitcast.replica.link import LINK_ERRORS, ReplicaLink
 from splitcast.replica.links import ReplicaLinks
 from splitcast.replica.stores import SNAPSHOT_FILES, TRANSFER_DIRECTORY, StoreAccess
 from splitcast.replication.applier import Snapshot
@@ -64,7 +64,7 @@ class SnapshotTransfer:
         self.failure = None
         return Snapshot(name, base, follower)
 
-    async def _serve_snapshot(self, link: Link) -> None:
+    async def _serve_snapshot(self, link: ReplicaLink) -> None:
         link.set_delivery_timeout(BLOCK_TIMEOUT_S)
         name = secrets.token_hex(8)
         creation = asyncio.ensure_future(self._create_snapshot(name))
@@ -107,7 +107,7 @@ class SnapshotTransfer:
         return self.failure[1]
 
 
-async def _receive_snapshot(link: Link, directory: Path) -> Base:
+async def _receive_snapshot(link: ReplicaLink, directory: Path) -> Base:
     while not (frame := await asyncio.wait_for(link.read_frame(), BLOCK_TIMEOUT_S)):
         pass
     offer = msgpack.decode(frame, type=_Offer)
