@@ -8,8 +8,8 @@ import click
 from rich.console import Console
 from rich.progress import track
 
-from splitcast.simulation.replicas import schedule as replica_schedule
-from splitcast.simulation.replicas import simulator as replica_simulator
+from splitcast.simulation.replicas.schedule import ReplicaSchedule, generate_replica_schedule
+from splitcast.simulation.replicas.simulator import ReplicaOutcome, run_replica_schedule
 from splitcast.simulation.schedule import Schedule, generate_schedule
 from splitcast.simulation.simulator import Outcome, run_schedule
 
@@ -45,7 +45,7 @@ def run_simulation(
 ) -> None:
     """Check the promises under seeded faults, in simulated time. Exits with 1 on a violation."""
     generated = [
-        replica_schedule.generate_replica_schedule(each)
+        generate_replica_schedule(each)
         if replicas
         else generate_schedule(each, sites, digest_model)
         for each in range(seed, seed + schedules)
@@ -67,12 +67,10 @@ def run_simulation(
         raise SystemExit(1)
 
 
-def _run_with_seed_note(
-    schedule: Schedule | replica_schedule.ReplicaSchedule,
-) -> Outcome | replica_simulator.ReplicaOutcome:
+def _run_with_seed_note(schedule: Schedule | ReplicaSchedule) -> Outcome | ReplicaOutcome:
     try:
-        if isinstance(schedule, replica_schedule.ReplicaSchedule):
-            return replica_simulator.run_replica_schedule(schedule)
+        if isinstance(schedule, ReplicaSchedule):
+            return run_replica_schedule(schedule)
         return run_schedule(schedule)
     except Exception as error:
         error.add_note(f"schedule seed: {schedule.seed}")
