@@ -224,6 +224,8 @@ class _ConnectionPool:
 
 
 class Client:
+    """Owns a connection pool per replica, and the latencies by which it hedges requests."""
+
     def __init__(
         self,
         urls: str | Iterable[str],

@@ -50,7 +50,10 @@ class PendingForecast(NamedTuple):
 
 
 class ForecastRecorder:
-    """One thread calls `record_forecast`, another `run_writer`, and any thread the getters."""
+    """Owns the forecasts that await their write to the archive, and the running errors.
+
+    One thread calls `record_forecast`, another `run_writer`, and any thread the getters.
+    """
 
     def __init__(self, configuration: SiteConfiguration) -> None:
         self.configuration = configuration  # replaced when the site reloads it

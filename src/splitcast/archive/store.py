@@ -83,12 +83,7 @@ _SETTINGS = """
 
 
 class ArchiveStore:
-    """One connection, for one thread. Only the recorder passes `is_writer`.
-
-    A reader of an archive that does not exist yet sees empty tables. Rows in another unit than
-    `unit`, from before a change of the region's target, are not returned. Naming an unspecified
-    unit changes no value, so the rows from before and after that are.
-    """
+    """Owns one SQLite connection, for one thread. Only the recorder passes `is_writer`."""
 
     def __init__(
         self,

@@ -73,6 +73,8 @@ def create_file_source(block: ReadingBlock, detector_ids: tuple[str, ...]) -> Re
 
 @dataclass(frozen=True)
 class Feeder:
+    """Posts the readings that `clock` makes due, and retries on a site's replicas in turn."""
+
     clock: FeedClock
     parameters: RegionParameters
     stop_requested: threading.Event

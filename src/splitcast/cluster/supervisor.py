@@ -76,6 +76,8 @@ class SupervisedSite:
 
 
 class Supervisor:
+    """Owns the processes of one host's sites, their logs and their entries in cluster.json."""
+
     def __init__(self, directory: Path, host: str | None, restart: bool) -> None:
         self._directory = directory
         self._host = host

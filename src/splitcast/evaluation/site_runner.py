@@ -53,6 +53,8 @@ class SiteResult:
 
 
 class BacktestSite:
+    """Owns one site's engine and its simulated clock, for one variant of a backtest."""
+
     def __init__(
         self, manifest: Manifest, site_id: str, history: History, options: RunOptions
     ) -> None:

@@ -20,6 +20,8 @@ StartJob = Callable[[], asyncio.Future[bytes]]
 
 
 class JobQueue:
+    """Owns the waiting jobs of one kind, by client, and the timeout of each."""
+
     def __init__(self, name: str, timeout_s: float, max_running_count: int = 1) -> None:
         self._name = name
         self._linked_queues = [self]

@@ -25,6 +25,8 @@ logger = logging.getLogger(__name__)
 
 
 class Listener:
+    """Owns the listening socket, and each accepted socket until it has a protocol."""
+
     def __init__(
         self,
         host: str,

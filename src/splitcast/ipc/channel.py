@@ -27,7 +27,7 @@ logger = logging.getLogger(__name__)
 
 
 class Channel(asyncio.Protocol):
-    """Outlives its connections, of which the server has one per worker."""
+    """Owns the pending calls and their targets. In the server it outlives each worker."""
 
     def __init__(self, loop: asyncio.AbstractEventLoop, executor: Executor | None = None) -> None:
         """Received calls run on `executor`, or in their order on `loop` without one."""

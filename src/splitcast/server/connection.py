@@ -34,6 +34,8 @@ MAX_OPERATIONS_PER_CALLBACK = 32  # parser calls and responses before other conn
 
 
 class HttpConnection(asyncio.Protocol):
+    """Owns one client's socket and unparsed input, and answers its requests in order."""
+
     __slots__ = (
         "_counters",
         "_descriptor",

@@ -33,7 +33,7 @@ class ResponseParts(NamedTuple):
 
 
 class ForecastEncoder:
-    """Recognizes the most recent Forecast by identity."""
+    """Owns the encoded responses of the most recent Forecast, which it recognizes by identity."""
 
     __slots__ = (
         "_content",

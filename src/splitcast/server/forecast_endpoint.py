@@ -24,6 +24,8 @@ _NOT_SERVING = "The site is recovering and serves no forecasts"
 
 
 class ForecastService:
+    """Handles /v1/forecast, its stream and /readyz, and owns their `ForecastEncoder`."""
+
     def __init__(self, backend: ServingBackend, authorize: Callable[[Request], Grant]) -> None:
         self._backend = backend
         self._authorize = authorize

@@ -13,9 +13,10 @@ from splitcast.settings.site_configuration import SiteConfiguration
 
 
 class ForecastSource(Protocol):
-    """The methods run on the event loop and must not block.
+    """Supplies the forecast, the status and the tokens that a server may serve now.
 
-    Their defaults suit a site without replicas. `replica.replica.Replica` overrides them all.
+    The methods run on the event loop and must not block. Their defaults suit a site without
+    replicas. `replica.replica.Replica` overrides them all.
     """
 
     def get_forecast(self) -> Forecast | None:

@@ -20,7 +20,10 @@ _MAX_CLIENT_HELLO_BUFFER_BYTES = 176 * 1024
 
 
 class HttpsConnection(HttpConnection):
-    """Handshake records wait in `_output` until the end of a read, to share a response's packet."""
+    """Owns a TLS session.
+
+    Handshake records wait in `_output` until the end of a read, to share a response's packet.
+    """
 
     __slots__ = (
         "_contexts",

@@ -24,7 +24,7 @@ logger = logging.getLogger(__name__)
 
 
 class PostMonitor(PostObserver):
-    """Outlives the workers, so that its counters do not restart with them."""
+    """Owns the counters and problems of posts, in the server, so that they outlive a worker."""
 
     def __init__(self) -> None:
         self._accepted_count = self._overwritten_count = 0

@@ -101,6 +101,8 @@ class ListenSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 
 @dataclass(frozen=True)
 class SiteConfiguration:
+    """An immutable copy of a site's settings and manifest, and the peers that both allow."""
+
     directory: Path
     settings: SiteSettings
     manifest: Manifest
