@@ -22,6 +22,8 @@ MAX_RECENT_AGE_S = 900  # screening resumes from a checkpoint at most a day befo
 
 
 class HistoryLoader:
+    """Owns a `History`, and the version of the reading store that it has. Thread-safe."""
+
     def __init__(self, store: ReadingStore, create_history: Callable[[], History]) -> None:
         self.history = create_history()
         self.future_timestamp: int | None = None  # of the newest reading, if it is not loaded

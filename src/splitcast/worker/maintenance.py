@@ -29,6 +29,8 @@ READING_STORE_FAILED = Problem(
 
 
 class Maintenance:
+    """Runs on the `readings` thread. A pass loads changes, runs the monitors and retention."""
+
     def __init__(
         self,
         backend: WorkerBackend,

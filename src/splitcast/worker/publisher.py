@@ -20,6 +20,8 @@ STATUS_PERIOD_S = 10.0
 
 
 class RecordPublisher:
+    """The only writer of the publication. It owns the encoded status, which it reuses."""
+
     def __init__(
         self, record: SharedRecord, runtime: SiteRuntime, build_status: Callable[[], SiteStatus]
     ) -> None:

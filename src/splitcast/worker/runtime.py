@@ -75,6 +75,8 @@ class StepStore(Protocol):
 
 
 class SiteRuntime:
+    """Owns the engine, the peer network, the history loader and the forecast recorder."""
+
     def __init__(
         self,
         configuration: SiteConfiguration,

@@ -37,6 +37,8 @@ logger = logging.getLogger(__name__)
 
 
 class ScreeningFile:
+    """Saves a history's snapshot once a day, and restores one of any release at a start."""
+
     def __init__(self, state_directory: Path, store: ReadingStore) -> None:
         self._path, self._store = state_directory / SCREENING_FILE, store
         self._delay_s = MIN_DELAY_S + DELAY_RANGE_S * compute_phase(str(state_directory))

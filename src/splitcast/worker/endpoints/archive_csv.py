@@ -26,6 +26,8 @@ TARGET_FIELDS = ("forecasts", "typical", "lower", "upper")  # in the unit of the
 
 
 class CsvEncoder:
+    """Formats one response with the site's unit, time zone and detector names."""
+
     def __init__(self, configuration: SiteConfiguration, uses_display_unit: bool) -> None:
         parameters = configuration.manifest.parameters
         unit = get_display_unit(parameters)

@@ -17,6 +17,8 @@ from splitcast.worker.screening_file import ScreeningFile
 
 
 class ScreeningMonitor:
+    """Owns the applied annotations and the last screening report, and saves the snapshot."""
+
     def __init__(
         self, directory: Path, screening_file: ScreeningFile, get_history: Callable[[], History]
     ) -> None:

@@ -45,6 +45,8 @@ class _Sample(NamedTuple):
 
 
 class SiteMonitor:
+    """Owns the feed and loss monitors, and the recent samples of the training rate."""
+
     def __init__(
         self, runtime: SiteRuntime, checkpoints: CheckpointStore, readings: ReadingStore
     ) -> None:
