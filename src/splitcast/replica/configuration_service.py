@@ -31,7 +31,10 @@ Plan = Callable[[Configuration], Edits]
 
 
 class ConfigurationService:
-    """`run_file_updates` has its own thread. The other methods run on the event loop."""
+    """Proposes changes of the documents, and owns their `DocumentCache`.
+
+    `run_file_updates` has its own thread. The other methods run on the event loop.
+    """
 
     service: ReplicaService
 

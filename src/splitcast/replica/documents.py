@@ -101,7 +101,7 @@ def read_values(directory: Path, name: str) -> Values:
 
 
 def decode_file(name: str, content: bytes) -> Values:
-    """For any file but site.toml."""
+    """Return the values of the document `name`, which must not be site.toml."""
     if name == ANNOTATIONS_FILE:
         return _split_annotations(decode_annotations(content))
     return {FILE_PREFIX + name: content}

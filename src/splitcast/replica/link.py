@@ -46,7 +46,10 @@ class Greeting(Struct, frozen=True):
 
 
 class ReplicaLink(asyncio.Protocol):
-    """Not a stream, whose reader would get each message one iteration of a busy loop later."""
+    """Owns one connection's buffered frames, and the checkpoints that its differences refer to.
+
+    It is no asyncio stream, whose reader would get each message one loop iteration later.
+    """
 
     def __init__(self, on_connected: Callable[["ReplicaLink"], object] = lambda _: None) -> None:
         self.peer_chain: Chain = []

@@ -59,7 +59,7 @@ class StepState(NamedTuple):
 
 
 class RoleListener:
-    """The worker's. It reads the lease itself, and is told only that the epoch has changed."""
+    """Wakes the worker when the trainer's epoch changes. The worker reads the lease itself."""
 
     def __init__(self) -> None:
         self.role_changed = threading.Event()

@@ -79,7 +79,10 @@ class LeaseGap:
 
 
 class ReplicaService:
-    """Other threads may read the attributes. The methods must be called on the event loop."""
+    """Owns the `ReplicaCore`, its timer and the current leases, and performs each `Ready`.
+
+    Other threads may read the attributes. The methods must be called on the event loop.
+    """
 
     def __init__(
         self,
@@ -200,7 +203,7 @@ class ReplicaService:
         raise ReplicaUnavailableError(f"{cause}; the change is not confirmed, and can be repeated")
 
     def cancel_request(self, request_id: str) -> None:
-        """Its client has got an error, so it must not be proposed again."""
+        """Stop proposing `request_id`, because its client has got an error."""
         self.core.requests.cancel_request(request_id)
         if future := self._outcomes.pop(request_id, None):
             future.cancel()

@@ -35,6 +35,8 @@ class _Offer(Struct, frozen=True):
 
 
 class SnapshotTransfer:
+    """Sends and receives snapshots in the server, and owns the directory of their files."""
+
     def __init__(
         self, state_directory: Path, core: ReplicaCore, links: ReplicaLinks, channel: Channel
     ) -> None:

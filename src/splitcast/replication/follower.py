@@ -15,6 +15,8 @@ MAX_LOG_BYTES = 48 << 20  # in memory; reached only while the disk or the worker
 
 
 class Follower:
+    """Owns a follower's state for one epoch: its matched index and its read leases."""
+
     def __init__(self, leader: str, log: Log, incarnation: int) -> None:
         self.leader = leader
         self.leases = LeaseHolder()

@@ -42,6 +42,8 @@ def find_wrong_clocks(name: str, log: Log, leader: Leader, health: Health, now: 
 
 
 class Succession:
+    """Owns a leader's choice of a successor, until the handover is sent."""
+
     def __init__(self, name: str, log: Log, leader: Leader, health: Health, timing: Timing) -> None:
         self.successor: str | None = None  # while a handover is in progress
         self.is_requested = False  # the leader is to be removed from the group

@@ -49,7 +49,10 @@ class CommitDelays:
 
 
 class Health:
-    """The driver sets `wall_offset` and `has_disk_error`, and reports on the worker."""
+    """Derives a replica's fault from the state of its disk, its worker and its clock.
+
+    The driver sets `wall_offset` and `has_disk_error`, and reports on the worker.
+    """
 
     def __init__(self, timing: Timing) -> None:
         self.wall_offset = 0.0  # the wall clock minus the monotonic clock

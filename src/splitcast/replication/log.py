@@ -69,6 +69,8 @@ class Write(NamedTuple):
 
 
 class Log:
+    """Owns the entries after the base, the vote and the commit index, and which are durable."""
+
     def __init__(
         self,
         vote: VoteRecord,

@@ -61,6 +61,8 @@ MAX_VOTE_WRITE_COUNT = 4
 
 
 class Node:
+    """Owns the `Log`, the promise and the current role: a campaign, `Leader` or `Follower`."""
+
     def __init__(
         self,
         name: str,

@@ -46,6 +46,8 @@ class _Pending:
 
 
 class Requests:
+    """Owns this replica's pending changes, from their arrival to their `RequestOutcome`."""
+
     def __init__(self, node: Node, now: float) -> None:
         self._node = node
         self._pending: dict[str, _Pending] = {}
@@ -71,7 +73,7 @@ class Requests:
         self._pending.setdefault(request_id, pending)
 
     def cancel_request(self, request_id: str) -> None:
-        """It is not proposed again, and gets no outcome. It may still take effect."""
+        """Stop proposing the request. It gets no outcome, but may still take effect."""
         self._pending.pop(request_id, None)
 
     def deliver_results(self, results: dict[str, bytes]) -> None:
