@@ -14,6 +14,8 @@ CLOCK_TOLERANCE_S = 0.25
 
 
 class ForecastChecker:
+    """Compares each served forecast with the steps that `StepChecker` has recorded."""
+
     def __init__(self, steps: StepChecker, schedule: Schedule, max_reading: float) -> None:
         self._steps = steps
         self._require = steps.require

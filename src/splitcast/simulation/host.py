@@ -18,6 +18,8 @@ BACKUP_PROBABILITY = 0.1  # per commit
 
 
 class Host:
+    """Owns what outlives a site's process: its saved state, its clocks and its faults."""
+
     def __init__(self, faults: list[Fault], generator: random.Random) -> None:
         self.faults = faults
         self.generator = generator

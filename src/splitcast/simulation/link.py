@@ -31,6 +31,8 @@ class LinkOwner(Protocol):
 
 
 class SimulatedLink:
+    """One end of a connection. It owns its unacknowledged segments and their timer."""
+
     def __init__(
         self, network: SimulatedNetwork, endpoint: LinkOwner, remote_id: str, is_client: bool
     ) -> None:

@@ -36,6 +36,8 @@ class Outcome:
 
 
 class Simulator:
+    """Owns the event queue, the network and the sites of one schedule."""
+
     def __init__(self, schedule: Schedule) -> None:
         self.schedule = schedule
         self._generator = random.Random(f"{schedule.seed}:tasks")

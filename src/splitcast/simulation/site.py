@@ -29,6 +29,8 @@ COMMIT_DURATION_RANGE_S = (0.001, 0.02)
 
 
 class SimulatedSite:
+    """Owns one site's engine, transport and checkers. A crash discards the engine."""
+
     def __init__(
         self,
         site_id: str,

@@ -27,7 +27,7 @@ class SavedStep(NamedTuple):
 
 
 class StepChecker:
-    """Its records outlive the site's crashes and disks."""
+    """Records one site's saved steps and applied gradients, across its crashes and lost disks."""
 
     def __init__(self, site_id: str, neighbor_ids: tuple[str, ...], budget: int) -> None:
         self.site_id = site_id

@@ -53,6 +53,8 @@ class DemandDrop(NamedTuple):
 
 
 class SiteTraffic:
+    """Generates one site's readings and their arrival times, for any time range."""
+
     def __init__(
         self,
         manifest: Manifest,

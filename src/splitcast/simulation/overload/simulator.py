@@ -38,6 +38,8 @@ def _read_clocks(time: float) -> Instant:
 
 
 class SimulatedWorker:
+    """Owns one site's engine and inbox, and is charged the CPU time of its model calls."""
+
     def __init__(
         self, simulator: "OverloadSimulator", manifest: Manifest, site_id: str, block: ReadingBlock
     ) -> None:
@@ -112,6 +114,8 @@ class SimulatedWorker:
 
 
 class OverloadSimulator:
+    """Owns the simulated time, the processors and the workers that share them."""
+
     def __init__(self, site_count: int, machine_count: int = 1, uneven: bool = False) -> None:
         """Sites are assigned to the machines in turn, so that neighbors are on different ones."""
         self.time = 0.0

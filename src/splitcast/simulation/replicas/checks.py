@@ -13,6 +13,8 @@ class ReplicationViolationError(Exception):
 
 
 class Checker:
+    """Owns the record of what was confirmed, applied and served, and compares replicas with it."""
+
     def __init__(self, requires_right_clock: bool) -> None:
         self.highest_step = 0
         self.acknowledged: set[bytes] = set()

@@ -29,6 +29,8 @@ Link = tuple[str, str]  # (sender, recipient)
 
 
 class Driver:
+    """Owns the simulated time, the event queue, the replicas and the network between them."""
+
     def __init__(self, schedule: ReplicaSchedule) -> None:
         self.time = 0.0
         self.random = generator = random.Random(schedule.seed)

@@ -16,6 +16,8 @@ LOSS_DURATIONS_S = (0.1, 0.3, 2.0)  # in which entries are committed that only o
 
 
 class FaultInjector:
+    """Selects the replica that each fault affects, and applies the fault to it."""
+
     def __init__(self, schedule: ReplicaSchedule, driver: Driver) -> None:
         self.last_target: SimulatedReplica | None = None
         self._schedule = schedule

@@ -25,6 +25,8 @@ INITIAL_VALUES = {"counter": b"0"}
 
 
 class SimulatedReplica:
+    """Owns one machine's clock, disk and `ReplicaCore`, and the end times of its faults."""
+
     def __init__(self, name: str, disk: Disk, clock_rate: float) -> None:
         self.name = name
         self.disk = disk

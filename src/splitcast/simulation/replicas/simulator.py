@@ -49,6 +49,8 @@ def run_replica_schedule(schedule: ReplicaSchedule) -> ReplicaOutcome:
 
 
 class ReplicaSimulator:
+    """Owns the `Driver` of one schedule, and decides when each of its faults starts."""
+
     def __init__(self, schedule: ReplicaSchedule) -> None:
         self.driver = driver = Driver(schedule)
         self._schedule = schedule
