@@ -270,7 +270,7 @@ def _probe_neighbor(configuration: SiteConfiguration, neighbor_id: str) -> None:
 
 
 def _connect_to_trainer(peer: SiteEntry) -> socket.socket:
-    """Of a neighbor's replicas, only the trainer listens."""
+    """Try each address of `peer`, since only its trainer listens."""
     for address in peer.replica_addresses:
         with suppress(OSError):
             return socket.create_connection(address, PROBE_TIMEOUT_S)

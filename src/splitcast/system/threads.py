@@ -14,7 +14,7 @@ logger = logging.getLogger(__name__)
 def start_thread(
     on_failure: Callable[[SplitcastError], object], name: str, function: Callable[[], object]
 ) -> threading.Thread:
-    """It is a daemon, because a stalled disk must not keep the process from ending."""
+    """Run `function` on a daemon thread, so that a stalled disk cannot delay the exit."""
 
     def run_function() -> None:
         try:
