@@ -12,6 +12,7 @@ import numpy as np
 
 from splitcast.evaluation.dataset import Dataset
 from splitcast.region.manifest import Manifest
+from splitcast.region.membership import get_detector_owners
 from splitcast.schema.arrays import Booleans, Floats
 from splitcast.schema.time_grid import DAY_S, HOUR_S
 
@@ -142,7 +143,7 @@ def _list_site_columns(manifest: Manifest, dataset: Dataset) -> list[list[int]]:
 def _find_adjacent_columns(manifest: Manifest, dataset: Dataset) -> list[list[int]]:
     """Return for each detector the linked ones of the same site, the nearest first."""
     columns = {name: column for column, name in enumerate(dataset.detector_ids)}
-    owners = {name: key for key, site in manifest.sites.items() for name in site.detectors}
+    owners = get_detector_owners(manifest)
     adjacent: list[dict[int, None]] = [{} for _ in columns]
     for link in sorted(manifest.links, key=lambda link: link.distance_m):
         start, end = link.from_detector, link.to_detector
