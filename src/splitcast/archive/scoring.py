@@ -26,9 +26,8 @@ from splitcast.schema.quantities import DECIMAL_COUNTS, HORIZONS_MIN
 from splitcast.schema.time_grid import HOUR_S
 
 MIN_LABEL_COUNT = 100  # the mean error of fewer labels would disclose too much about a reading
-RUNNING_WINDOW_S = (
-    3 * HOUR_S
-)  # of labels; longer at a site that has fewer than MIN_LABEL_COUNT in it
+# The span of the labels in a running error. It is extended until it has MIN_LABEL_COUNT labels.
+RUNNING_WINDOW_S = 3 * HOUR_S
 MAX_LABEL_AGE_S = 1800  # of the newest labels of a running error
 MAX_BATCH_ROWS = 8000  # origins times detectors; bounds the memory and the time of one NumPy call
 # An hour's totals are float64 [condition, total, horizon].

@@ -49,9 +49,8 @@ class RecordTable(NamedTuple, Generic[Record]):
 
 FORECASTS = RecordTable("forecasts", msgpack.Decoder(ForecastRecord))  # every origin
 RECENT_COMPARISONS = RecordTable("recent_comparisons", msgpack.Decoder(ComparisonRecord))
-SAMPLED_COMPARISONS = RecordTable(
-    "sampled_comparisons", msgpack.Decoder(ComparisonRecord)
-)  # one per bin
+# One origin per bin.
+SAMPLED_COMPARISONS = RecordTable("sampled_comparisons", msgpack.Decoder(ComparisonRecord))
 HOURLY_TOTALS = RecordTable("hourly_totals", msgpack.Decoder(bytes))  # see scoring.py
 
 TABLES: tuple[RecordTable[Any], ...] = (
