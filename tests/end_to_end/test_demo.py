@@ -98,6 +98,21 @@ def test_port_in_use_is_named():
     assert f"cannot listen on port {port}" in result.stderr
 
 
+def test_map_shows_a_declared_closure_as_closed(tmp_path):
+    with open_page() as page, start_demo(tmp_path, "--sites", 1) as (process, output_path):
+        map_url, map_token, _, _ = read_links(output_path)
+        page.goto(f"{map_url}#token={map_token}")
+        with page.context.expect_page() as opened:
+            page.locator("#sites a").click()
+        dashboard = opened.value
+        expect(dashboard.locator("#headline")).to_contain_text("At 0")
+        dashboard.get_by_role("button", name="Close this road…").click()
+        dashboard.get_by_role("button", name="Save").click()
+        expect(dashboard.locator("#map .detector[data-level=closed]")).to_have_count(1)
+        expect(page.locator("#map .detector[data-level=closed]")).to_have_count(1)
+        process.send_signal(signal.SIGINT)
+
+
 def test_map_and_table_follow_paused_and_killed_sites(tmp_path):
     with open_page() as page, start_demo(tmp_path, "--sites", 3) as (process, output_path):
         map_url, map_token, authorization, forecast_url = read_links(output_path)

@@ -18,7 +18,7 @@ from splitcast.cluster.site_process import SiteProcess, reap_orphans, start_proc
 POLL_PERIOD_S = 0.5
 REQUEST_TIMEOUT_S = 2.0
 GAIN_PERIOD_S = 5.0
-FORECAST_PATH = "/v1/forecast?include=typical"
+FORECAST_PATH = "/v1/forecast?include=typical,interval"  # the map tells a closure by its interval
 RATE_SAMPLE_COUNT = 20
 RESTART_DELAY_S = 8.0  # long enough to see the neighbors change mode
 
