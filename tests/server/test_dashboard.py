@@ -93,7 +93,7 @@ def test_failures_are_shown_in_the_operators_terms_on_a_phone(api):
         expect(page.locator("#headline")).to_have_text(
             "No readings since 08:28. Traffic is unknown"
         )
-        expect(page.locator("#counts")).to_contain_text("all flagged: no recent readings")
+        expect(page.locator("#counts")).to_contain_text("All flagged: no recent readings")
         expect(page.locator("#detectors .badge")).to_have_count(0)
         expect(page.locator("#neighbors td")).to_have_text(["In use", "Not reachable"])
         assert "Errno" not in page.inner_text("body")

@@ -213,7 +213,7 @@ def test_sudden_change_on_a_quiet_road_is_not_called_usual(api, url, page):
     flags = {"undecided": [forecast.detector_ids[2]]}
     api.backend.forecast = replace(forecast, values=forecast.typical, detector_flags=flags)
     page.goto(f"{url}#token={READ_TOKEN}")
-    expect(page.locator("#headline")).to_have_text("At 08:46: 1 with a sudden change")
+    expect(page.locator("#headline")).to_have_text("At 08:46: 1 with unusual readings")
 
 
 def test_present_of_a_live_region_is_the_clock_of_the_site(api, url, page, monkeypatch):
@@ -236,8 +236,9 @@ def test_open_span_of_an_unknown_period_is_shown_and_can_be_restored(api, url, p
     (api.backend.configuration.directory / ANNOTATIONS_FILE).write_bytes(content)
     before = list_periods(api)
     page.goto(f"{url}#token={OPERATOR_TOKEN}&detector=b")
-    expect(page.get_by_text("Forecasts do not use these readings.")).to_be_visible()
-    click_button(page, "Cancel")
+    expect(page.locator("#findings")).to_contain_text("Forecasts do not use these readings.")
+    assert page.locator("#annotations button").all_inner_texts() == ["Use these readings"]
+    click_button(page, "Use these readings")
     click_button(page, "Undo")
     expect(page.locator("#annotation-result")).to_contain_text("Restored for Ring north")
     assert list_periods(api) == before

@@ -272,7 +272,8 @@ def test_risk_of_congestion_ranks_first_and_fits_a_phone(api, page):
     page.goto(f"{url}#token={READ_TOKEN}")
     cells = page.locator("#detectors .risk")
     expect(cells).to_have_text(["70%", "30%", "2%"])
-    expect(page.locator("#headline")).to_contain_text("1 likely congested, 1 well below typical")
+    findings = "1 likely congested, 1 at risk of a jam, 1 well below typical"
+    expect(page.locator("#headline")).to_contain_text(findings)
     expect(page.locator("#map .detector[data-level=congested]")).to_have_count(1)
     expect(cells.first).to_be_in_viewport(ratio=1)
     page.get_by_label("30 min").check()  # small risks rank below the unusual flow of b

@@ -128,6 +128,9 @@ export class AnnotationEditor {
       .toSorted((first, second) => getRank(first) - getRank(second))
       .map((annotation) => {
         const { id, start } = annotation;
+        // Only a post that states its period may end such a span, and removing it trusts its readings.
+        const isPeriodUnknown = annotation.kind === "unknown_period";
+        const canEnd = !isPeriodUnknown && start < now;
         const rank = getRank(annotation);
         const state = [
           ["In force", "bad"],
@@ -146,8 +149,8 @@ export class AnnotationEditor {
             createElement("strong", {}, describeAnnotation(annotation, formatter)),
             createElement("p", {}, describeDetectors(annotation.detectors, this.#view)),
           ),
-          ...(rank === 0 && start < now ? [createActionButton("end", "End now", { id })] : []),
-          createActionButton("cancel", "Cancel", { id }),
+          ...(rank === 0 && canEnd ? [createActionButton("end", "End now", { id })] : []),
+          createActionButton("cancel", isPeriodUnknown ? "Use these readings" : "Cancel", { id }),
         );
       });
     updateChildren(getElement("annotations"), ...items);

@@ -20,6 +20,7 @@ export class DetectorChart {
   #element = getElement("chart");
   #tooltip = createElement("div", { id: "tooltip", hidden: "" });
   #spans = [];
+  #extraRows = new Map();
   #origin = null;
   #range = [0, 1];
 
@@ -67,8 +68,9 @@ export class DetectorChart {
   }
 
   // `spans` are [start, end, text, CSS color, optional label]. A null value in a line is a gap.
-  draw(lines, spans, range, origin) {
-    [this.#spans, this.#range, this.#origin] = [spans, range, origin];
+  // `extraRows` maps times to further [label, text] rows of the tooltip.
+  draw(lines, spans, range, origin, extraRows) {
+    [this.#spans, this.#range, this.#origin, this.#extraRows] = [spans, range, origin, extraRows];
     const tables = NAMES.map((name) => {
       const points = lines[name].filter(([time]) => time >= range[0] && time <= range[1]);
       return [
@@ -139,6 +141,7 @@ export class DetectorChart {
           ? [createRow("80% interval", INTERVALS[name].map(formatLine).join("–"))]
           : []),
       ]);
+    rows.push(...(this.#extraRows.get(time) ?? []).map((row) => createRow(...row)));
     const notes = new Set(
       this.#spans.filter(([start, end]) => start <= time && time <= end).map(([, , text]) => text),
     );

@@ -5,7 +5,7 @@ import { DetectorChart } from "./chart.js";
 import { isClosedAt, isClosureDetected } from "./deviation.js";
 import { createElement, createRow, getElement, setText, updateChildren } from "./dom.js";
 import { formatNumber, formatProbability, parseTime } from "./format.js";
-import { listOtherFlags } from "./overview.js";
+import { describeCongestion, listOtherFlags } from "./overview.js";
 import { createActionButton } from "./problems.js";
 import { downloadFile, getPageState, requestJson, setPageState } from "./session.js";
 import { ANNOTATION_KINDS, describeFlag, describeSuspectCause, explainFlag } from "./terms.js";
@@ -171,7 +171,7 @@ export class DetectorPanel {
         "li",
         { class: tone },
         createElement("div", {}, createElement("strong", {}, title), createElement("p", {}, text)),
-        ...buttons,
+        createElement("span", { class: "toolbar" }, ...buttons),
       );
     const periods = deviation.annotations.map((item) =>
       createItem(
@@ -280,7 +280,10 @@ export class DetectorPanel {
       }),
     ];
     getElement("chart").classList.toggle("empty", origin <= 0);
-    this.chart.draw(lines, spans, this.#getRange(), origin);
+    const extraRows = new Map(
+      lines.current.map(([time], index) => [time, describeCongestion(this.#view, id, index)]),
+    );
+    this.chart.draw(lines, spans, this.#getRange(), origin, extraRows);
   }
 
   #renderTable() {
@@ -293,7 +296,7 @@ export class DetectorPanel {
       const isClosed = isClosedAt(getField("forecasts"), getField("upper"), flags);
       const hasInterval = Number.isFinite(getField("lower")) && !isClosed;
       const row = createRow(
-        `${origin > 0 ? formatter.formatClock(time) : ""} (+${horizon} min)`,
+        `${origin > 0 ? formatter.formatClock(time) : ""} (+${horizon}\u00A0min)`,
         isClosed ? "Closed" : formatField("forecasts"),
         hasInterval ? `${formatField("lower")}–${formatField("upper")}` : "–",
         formatField("typical"),

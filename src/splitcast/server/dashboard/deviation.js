@@ -36,7 +36,7 @@ export function isClosedAt(value, upper, flags) {
 
 // Returns a Map by detector id. `ratio` is relative to the typical value, or to a floor where that
 // is small, so that one more car on an empty road does not rank first. `level` is closed,
-// congested, below, above, normal or unknown.
+// congested, at_risk, below, above, normal or unknown.
 export function computeDeviations(forecast, horizonIndex, allAnnotations = []) {
   const getValue = (field, id) => forecast[field]?.[id]?.[horizonIndex] ?? null;
   const ids = Object.keys(forecast.forecasts);
@@ -53,13 +53,15 @@ export function computeDeviations(forecast, horizonIndex, allAnnotations = []) {
   return new Map(
     ids.map((id) => {
       const fields = ["forecasts", "typical", "speed", "congestion"];
-      const [value, typical, speed, congestion] = fields.map((field) => getValue(field, id));
+      const [value, typical, speed, risk] = fields.map((field) => getValue(field, id));
+      const congestion = risk && Math.round(100 * risk) / 100; // as displayed
       const ratio =
         value === null || typical === null ? null : (value - typical) / Math.max(typical, floor);
       const notes = { flags: flags.get(id), annotations: annotations.get(id) ?? [] };
       let direction = ratio === null ? "unknown" : "normal";
       if (Math.abs(ratio) >= UNUSUAL_RATIO) direction = ratio < 0 ? "below" : "above";
-      let level = congestion >= LIKELY_CONGESTION ? "congested" : direction;
+      let level = congestion >= NOTABLE_CONGESTION ? "at_risk" : direction;
+      if (congestion >= LIKELY_CONGESTION) level = "congested";
       if (isClosedAt(value, getValue("upper", id), notes.flags)) level = direction = "closed";
       notes.isClosureDeclared = notes.annotations.some(
         ({ kind, start }) => kind === "closure" && start < origin + forecast.interval_s,

@@ -13,6 +13,10 @@ export function createElement(tag, attributes, ...children) {
   return element;
 }
 
+// Returns the nodes of a message from the site, whose commands are enclosed in backticks.
+export const formatCommands = (text) =>
+  text.split(/`([^`]+)`/).map((part, index) => (index % 2 ? createElement("code", {}, part) : part));
+
 export const createRow = (header, ...cells) =>
   createElement(
     "tr",

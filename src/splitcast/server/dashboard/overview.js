@@ -5,12 +5,13 @@ import { compareDeviations } from "./deviation.js";
 import { createBadge, createElement, getElement, setText, updateChildren } from "./dom.js";
 import { formatNumber, formatPercent, formatProbability } from "./format.js";
 import { createActionButton } from "./problems.js";
-import { describeFlag, isSuddenChange, isWithoutReadings } from "./terms.js";
+import { describeFlag, hasUnusualReadings, isWithoutReadings } from "./terms.js";
 
 const PAGE_SIZE = 100;
 const FLAGGED = "flagged"; // the filter text that matches every detector with a flag
 const LEVEL_TEXTS = {
   congested: "likely congested",
+  at_risk: "at risk of a jam",
   closed: "closed",
   below: "well below typical",
   above: "well above typical",
@@ -19,6 +20,16 @@ const LEVEL_TEXTS = {
 export function formatDeviation({ ratio, isRelative, value, typical }, formatter) {
   if (ratio === null || isRelative) return formatPercent(ratio === null ? null : 100 * ratio);
   return `${value > typical ? "+" : ""}${formatter.formatValue(value - typical)} ${formatter.unit}`;
+}
+
+// Returns the [label, text] of the jam risk and the speed that a tooltip shows, where they are known.
+export function describeCongestion({ forecast, site }, id, horizonIndex) {
+  const [risk, speed] = ["congestion", "speed"].map((name) => forecast[name]?.[id]?.[horizonIndex]);
+  const unit = forecast.speed_unit === "unspecified" ? "" : ` ${forecast.speed_unit}`;
+  return [
+    Number.isFinite(risk) && ["Jam risk", formatProbability(risk)],
+    Number.isFinite(speed) && site.target !== "speed" && ["Speed", formatNumber(speed) + unit],
+  ].filter(Boolean);
 }
 
 function describeCounts({ deviations, origin, targetTime, feedStop, formatter }) {
@@ -37,17 +48,21 @@ function describeCounts({ deviations, origin, targetTime, feedStop, formatter })
   if (2 * blindCount > all.length) return `Most readings are unusable. ${estimate}`;
   if (countLevel("unknown") === all.length) return `No typical values for ${clockText} yet`;
   // On a quiet road even a standstill is too small a deviation to count among the findings.
-  const changedCount = all.filter(({ flags }) => flags.some(isSuddenChange)).length;
-  const remainder = changedCount ? `${changedCount} with a sudden change` : "nothing unusual";
+  const changedCount = all.filter(({ flags }) => flags.some(hasUnusualReadings)).length;
+  const remainder = changedCount ? `${changedCount} with unusual readings` : "nothing unusual";
   return `At ${clockText}: ${findings || remainder}`;
 }
 
-// An annotation's own text says more than the flags that it causes.
-export const listOtherFlags = ({ flags, annotations, isClosureDeclared }) =>
-  flags.filter(
-    (flag) =>
-      !(flag === "planned" && annotations.length) && !(flag === "closed" && isClosureDeclared),
-  );
+// Omits the flags that an annotation's own text or the flag no_readings implies.
+export function listOtherFlags({ flags, annotations, isClosureDeclared }) {
+  const isImplied = {
+    planned: annotations.length > 0,
+    closed: isClosureDeclared,
+    stale: flags.includes("no_readings"),
+    warming_up: flags.includes("no_readings"),
+  };
+  return flags.filter((flag) => !isImplied[flag]);
+}
 
 export class Overview {
   #body = getElement("detectors");
@@ -101,21 +116,19 @@ export class Overview {
     const flaggedCount = all.filter(({ flags }) => flags.length).length;
     setText("headline", describeCounts(view));
     // A flag that every detector has is stated once.
-    this.#sharedFlags =
-      all.length > 1
-        ? all[0].flags.filter((flag) => all.every(({ flags }) => flags.includes(flag)))
-        : [];
+    const isShared = (flag) => all.every(({ flags }) => flags.includes(flag));
+    this.#sharedFlags = all.length > 1 ? listOtherFlags(all[0]).filter(isShared) : [];
     const sharedTexts = this.#sharedFlags.map((flag) => describeFlag(flag)[0].toLowerCase());
     const flagText = sharedTexts.length
-      ? `all flagged: ${sharedTexts.join(", ")}`
+      ? `All flagged: ${sharedTexts.join(", ")}`
       : `${formatNumber(flaggedCount)} flagged`;
     const hasSpeeds = view.site.target !== "speed" && all.some(({ speed }) => speed !== null);
     const speedText = hasSpeeds && view.forecast.speed_unit !== "unspecified";
     updateChildren(
       getElement("counts"),
-      `${formatNumber(all.length)} detectors, `,
-      flaggedCount ? createActionButton("filter", flagText, { text: FLAGGED }) : "none flagged",
-      `. Values in ${formatter.unit}${speedText ? `, speeds in ${view.forecast.speed_unit}` : ""}.`,
+      `${formatNumber(all.length)} detectors. `,
+      `Values in ${formatter.unit}${speedText ? `, speeds in ${view.forecast.speed_unit}` : ""}. `,
+      flaggedCount ? createActionButton("filter", flagText, { text: FLAGGED }) : "None is flagged.",
     );
     const table = this.#body.parentElement;
     table.classList.toggle("without-now", !actuals);
@@ -128,9 +141,10 @@ export class Overview {
 
     const search = this.#filter.value.trim().toLowerCase();
     const matches = this.rankedIds.filter((id) => {
-      const { flags, annotations, level } = deviations.get(id);
+      const { flags, annotations, level, direction } = deviations.get(id);
       const texts = [
-        ...[id, detectors.get(id)?.name, LEVEL_TEXTS[level], flags.length ? FLAGGED : ""],
+        ...[id, detectors.get(id)?.name, flags.length ? FLAGGED : ""],
+        ...[LEVEL_TEXTS[level], LEVEL_TEXTS[direction]],
         ...flags.map((flag) => describeFlag(flag)[0]),
         ...annotations.map((annotation) => describeAnnotation(annotation, formatter)),
       ];
@@ -209,9 +223,11 @@ export class Overview {
       formatNumber(deviation.speed),
       this.#getLoad(id) ?? "–",
     ];
-    const ageS = this.#view.actualAgesS?.[id];
-    if (ageS >= 300) texts[0] += ` (${formatNumber(ageS / 60)} min ago)`;
     if (deviation.level === "closed") texts.splice(1, Infinity, "Closed", texts[2], ..."––––");
-    cells.forEach((cell, index) => updateChildren(cell, texts[index]));
+    const contents = texts.map((text) => [text]);
+    const ageS = this.#view.actualAgesS?.[id];
+    if (ageS >= 300)
+      contents[0].push(" ", createElement("small", {}, `(${formatNumber(ageS / 60)} min ago)`));
+    cells.forEach((cell, index) => updateChildren(cell, ...contents[index]));
   }
 }

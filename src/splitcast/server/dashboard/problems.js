@@ -1,6 +1,6 @@
 // The site's problems: what is wrong, where, since when, and what to do.
 
-import { createElement, getElement, setText, updateChildren } from "./dom.js";
+import { createElement, formatCommands, getElement, setText, updateChildren } from "./dom.js";
 import { parseTime } from "./format.js";
 import { describeFlag, explainFlag, explainProblem, PROBLEM_FLAGS } from "./terms.js";
 
@@ -22,13 +22,19 @@ export function describeDetectors(ids, { detectors }) {
   return names.join("; ") + (omittedCount ? ` and ${omittedCount} more` : "");
 }
 
+function describeStarts(starts, { formatDayAndClock }) {
+  if (!starts.length) return null;
+  const [first, latest] = [Math.min(...starts), Math.max(...starts)].map(formatDayAndClock);
+  return first === latest ? `since ${first}` : `the first since ${first}, the latest since ${latest}`;
+}
+
 function describeDetectorProblem(flag, ids, view) {
   const { cause, advice, actions } = explainFlag(flag);
   const starts = ids.map((id) => parseTime(view.flaggedSince[flag]?.[id])).filter(Number.isFinite);
   return {
     title: `${describeFlag(flag)[0]}: ${describeDetectors(ids, view)}`,
     text: `${cause} ${advice}`,
-    since: starts.length ? Math.min(...starts) : null,
+    sinceText: describeStarts(starts, view.formatter),
     buttons: [
       createActionButton("show", ids.length > 1 ? `Show these ${ids.length}` : "Show", { flag }),
       ...(view.isOperator ? actions : []).map(([kind, text]) =>
@@ -42,8 +48,7 @@ function describeSiteProblem(problem, view) {
   const formatSentence = (text) =>
     text
       .replace(UTC_TIME_PATTERN, (time) => view.formatter.formatDayAndClock(parseTime(time)))
-      .replace(/^./, (letter) => letter.toUpperCase())
-      .replaceAll("`", "");
+      .replace(/^./, (letter) => letter.toUpperCase());
   const [title, text] = explainProblem(problem).map(formatSentence);
   const canConfirm = problem.code === "wrong_scale" && problem.severity !== "info";
   const buttons =
@@ -56,24 +61,22 @@ function describeSiteProblem(problem, view) {
 function createProblemItem(problem, view) {
   const flag = PROBLEM_FLAGS[problem.code];
   const ids = view.forecast?.detector_flags[flag];
-  const { title, text, since, buttons } = ids
+  const { title, text, sinceText, buttons } = ids
     ? describeDetectorProblem(flag, ids, view)
     : describeSiteProblem(problem, view);
-  const formatTime = view.formatter.formatDayAndClock;
-  const timeText = since
-    ? `since ${formatTime(since)}`
-    : problem.since && `noticed ${formatTime(problem.since)}`;
+  const timeText =
+    sinceText ?? (problem.since && `noticed ${view.formatter.formatDayAndClock(problem.since)}`);
   return createElement(
     "li",
     { class: SEVERITY_TONES[problem.severity] },
     createElement(
       "div",
       {},
-      createElement("strong", {}, title),
+      createElement("strong", {}, ...(ids ? [title] : formatCommands(title))),
       ...(timeText ? [" ", createElement("small", {}, timeText)] : []),
-      createElement("p", {}, text),
+      createElement("p", {}, ...formatCommands(text)),
     ),
-    ...buttons,
+    createElement("span", { class: "toolbar" }, ...buttons),
   );
 }
 

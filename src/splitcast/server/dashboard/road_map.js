@@ -2,7 +2,7 @@
 
 import { createElement } from "./dom.js";
 import { isUnusual } from "./deviation.js";
-import { isWithoutReadings } from "./terms.js";
+import { isSuspect } from "./terms.js";
 
 export class RoadMap {
   #layers = new Map(); // by detector id: its marker, then the roads that lead to it
@@ -61,7 +61,7 @@ export class RoadMap {
   showDeviations(deviations) {
     for (const [id, deviation] of deviations) {
       const layers = this.#layers.get(id);
-      const hasFault = deviation.level !== "closed" && deviation.flags.some(isWithoutReadings);
+      const hasFault = deviation.level !== "closed" && deviation.flags.some(isSuspect);
       if (!layers || this.#levels.get(id) === deviation.level + hasFault) continue;
       this.#levels.set(id, deviation.level + hasFault);
       layers[0].setRadius(this.radius + (isUnusual(deviation) ? 2.5 : 0));

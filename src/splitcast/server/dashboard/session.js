@@ -1,6 +1,6 @@
 // The token, the polling loop and the page's state. The token is kept for this browser tab only.
 
-import { createElement, getElement, setText, updateChildren } from "./dom.js";
+import { createElement, formatCommands, getElement, setText, updateChildren } from "./dom.js";
 
 const REQUEST_TIMEOUT_MS = 6000;
 const HIDDEN_TEXT = "Updates pause while this page is hidden.";
@@ -33,9 +33,9 @@ async function sendRequest(path, method = "GET", body = undefined) {
   if (response?.status === 401) throw new TokenError("That token is wrong, expired or revoked.");
   if (response?.status === 403) throw new PermissionError("That token cannot view forecasts.");
   if (response?.status === 429) throw new RefusalError("This token has made too many requests.");
-  if (response?.status === 503) throw new Error("The site is restarting or overloaded.");
   const cause = (await response?.json().catch(() => null))?.error; // a proxy's error page is HTML
   if (!cause) throw new Error("The site is not answering.");
+  if (response.status === 503) throw new Error(`The site is unavailable: ${cause}.`);
   throw new (response.status < 500 ? RefusalError : Error)(`The site reports an error: ${cause}.`);
 }
 
@@ -76,8 +76,8 @@ export function startPolling(refreshPage, periodMs) {
 
   function showOutdated(cause) {
     const age = dataTime ? ` This page shows ${dataTime}.` : "";
-    const title = dataTime === null ? "" : "Out of date. ";
-    updateChildren(getElement("alert"), createElement("strong", {}, title), cause + age);
+    const title = createElement("strong", {}, dataTime === null ? "" : "Out of date. ");
+    updateChildren(getElement("alert"), title, ...formatCommands(cause + age));
     document.body.classList.add("outdated");
   }
 

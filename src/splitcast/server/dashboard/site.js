@@ -7,7 +7,7 @@ import { getElement, setText } from "./dom.js";
 import { createFormatter, parseTime } from "./format.js";
 import { renderGainReport } from "./gain.js";
 import { findFeedStop, renderHealth } from "./health.js";
-import { formatDeviation, Overview } from "./overview.js";
+import { describeCongestion, formatDeviation, listOtherFlags, Overview } from "./overview.js";
 import { renderProblems } from "./problems.js";
 import { RoadMap } from "./road_map.js";
 import {
@@ -53,8 +53,15 @@ function describeDetector(id) {
   const [name, deviation] = [detectors.get(id).name || id, deviations?.get(id)];
   if (!deviation) return [name];
   const value = `${formatter.formatValue(deviation.value)} ${formatter.unit}`;
+  const valueText =
+    deviation.value === null ? "no forecast" : `${value} (${formatDeviation(deviation, formatter)})`;
+  const rows =
+    deviation.level === "closed"
+      ? [[name, "closed"]]
+      : [[name, valueText], ...describeCongestion(view, id, view.horizonIndex)];
   return [
-    `${name}: ${deviation.level === "closed" ? "closed" : `${value} (${formatDeviation(deviation, formatter)})`}`,
+    ...rows.map((row) => row.join(": ")),
+    ...listOtherFlags(deviation).map((flag) => describeFlag(flag)[0]),
     ...deviation.annotations.map((annotation) => describeAnnotation(annotation, formatter)),
   ];
 }
@@ -68,7 +75,13 @@ function replaceSite(site) {
   const positions = new Map(
     located.map((detector) => [detector.detector_id, [detector.latitude, detector.longitude]]),
   );
+  const [detectorCount, omittedCount] = [view.detectors.size, view.detectors.size - positions.size];
   getElement("map-section").hidden = !positions.size;
+  getElement("map-hint").hidden = !omittedCount || site.isProvisional;
+  setText(
+    "map-omission",
+    positions.size ? `The map omits ${omittedCount} of ${detectorCount} detectors.` : "There is no map.",
+  );
   roadMap?.remove();
   const options = { describeDetector, selectDetector, radius: positions.size > 300 ? 3 : 5 };
   roadMap = positions.size ? new RoadMap(getElement("map"), positions, site.links, options) : null;

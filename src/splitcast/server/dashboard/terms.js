@@ -9,13 +9,13 @@ const FLAGS = {
   stale: [
     "No recent readings",
     "warning",
-    "Nothing has arrived for over 15 minutes, so the forecast is an estimate without readings.",
+    "No usable reading has arrived for over 15 minutes, so the forecast is an estimate without readings.",
     "Check the detector and its feed. Late readings are still accepted.",
   ],
   no_readings: [
     "No readings",
     "warning",
-    "The site has no usable reading, so there is no forecast.",
+    "This detector has no usable reading, so there is no forecast.",
     "Check that the feed uses this detector's id, or import its history.",
   ],
   stuck: [
@@ -33,9 +33,9 @@ const FLAGS = {
     [CONFIRM, EVENT],
   ],
   undecided: [
-    "Sudden change, cause unknown",
+    "Unusual readings, cause unknown",
     "warning",
-    "The readings changed suddenly or left their usual range. That may be traffic or a fault.",
+    "The readings changed suddenly, or were outside their usual range within the last day. That may be traffic or a fault.",
     "Check the road and the feed. If it is real, declare it, or confirm the level if it will last.",
     [CLOSURE, EVENT, CONFIRM],
   ],
@@ -109,12 +109,12 @@ export const ANNOTATION_KINDS = {
   confirmed_level: {
     label: "New level",
     effect:
-      "The readings are right, and are normal from now on. Leave the start empty to begin where they changed.",
+      "The readings are right, so their flag ends. Typical values adapt to them gradually. Leave the start empty to begin where they changed.",
   },
   unknown_period: {
-    label: "Unknown period",
+    label: "Readings ignored",
     effect:
-      "The feed's spacing contradicts the interval, and it states no period. Forecasts do not use these readings.",
+      "The feed's spacing contradicts the interval, and it states no period. Forecasts do not use these readings. A post with source_interval ends this.",
   },
 };
 
@@ -151,7 +151,9 @@ export const describeFlag = (flag) => describeCode(FLAGS, flag);
 export const isWithoutReadings = (flag) =>
   ["stale", "no_readings", "stuck", "implausible"].includes(flag);
 
-export const isSuddenChange = (flag) => ["undecided", "disrupted"].includes(flag);
+export const isSuspect = (flag) => isWithoutReadings(flag) || flag === "undecided";
+
+export const hasUnusualReadings = (flag) => ["undecided", "disrupted"].includes(flag);
 
 export function explainFlag(flag) {
   const [, , cause = "", advice = "", actions = []] = describeFlag(flag);
