@@ -120,3 +120,12 @@ def test_confirmation_is_not_repeated_during_a_declared_closure():
     road.annotate("closure", [3], road.now, road.now + DAY_S)
     annotation, _ = plan_request({"kind": "confirmed_level", "detectors": ["d3"]}, road.history)
     assert annotation.start.timestamp() == road.now - DAY_S
+
+
+def test_repeated_request_for_an_open_unknown_period_adds_nothing(monkeypatch):
+    content = b""
+    for now in (1_800_000_000, 1_800_000_005):
+        monkeypatch.setattr("time.time", lambda now=now: now)
+        content = plan_request({"kind": "unknown_period", "detectors": ["a"]})[1](content)
+    [annotation] = decode_annotations(content)
+    assert (annotation.start.timestamp(), annotation.end) == (1_800_000_000, None)

@@ -81,6 +81,8 @@ def plan_annotation(
         starts = [(max(key, window_start), names) for key, names in sorted(groups.items())]
     else:
         start = start or now
+        if not detectors and request.kind == "unknown_period":
+            raise InputError("an unknown_period needs detectors")
         if not detectors or (end is None and request.kind != "unknown_period"):
             raise InputError(f"a planned {request.kind} needs detectors and an end")
         if end and end <= start:
@@ -88,8 +90,9 @@ def plan_annotation(
         starts = [(start, detectors)]
     annotations = []
     for start, names in starts:
-        # A repetition of a period that starts now has a later start.
-        start_key = None if end and request.start is None else start.timestamp()
+        # A repeated request for a period that starts now has a later start, so the id omits it.
+        starts_now = request.kind != "confirmed_level" and request.start is None
+        start_key = None if starts_now else start.timestamp()
         key = repr((request.kind, sorted(names), start_key, end and end.timestamp())) + request.note
         annotations.append(
             Annotation(
