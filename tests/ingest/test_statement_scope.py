@@ -92,3 +92,23 @@ def test_ambiguous_zone_of_a_label_or_column_needs_the_option(text):
 
 def test_unit_of_an_unread_column_rejects_no_reading():
     assert read_flows('time,id,flow,headway,units / @ 09:00,a,360,4,"veh/h, s"') == EXPECTED
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Time (local with DST),id,flow / @ 09:00,a,90",
+        "Time (local standard time),id,flow / @ 09:00,a,90",
+        "time,id,flow,tz / @ 09:00,a,90,UTC+1 not adjusted for DST",
+    ],
+)
+def test_remark_on_daylight_saving_in_a_label_or_zone_cell_needs_the_option(text):
+    assert "--time-zone" in describe_refusal(text, parameters=BERLIN)
+    assert read_flows(text, time_zone="Europe/Berlin") == EXPECTED
+
+
+def test_windows_name_in_a_zone_column_has_daylight_saving():
+    zone = "(UTC-05:00) Eastern Time (US & Canada)"
+    assert read_flows(f"time,id,flow,tz / @ 04:00,a,90,{zone}") == EXPECTED
+    text = "time,id,flow,tz / @ 04:00,a,90,(UTC-05:00) Nowhere"
+    assert "--time-zone" in describe_refusal(text, parameters=BERLIN)

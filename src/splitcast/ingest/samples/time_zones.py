@@ -32,15 +32,7 @@ SEASON_PATTERN = re.compile(
     r"(?<!no )(?<!without )(\bdst\b|daylight|summer ?time|sommerzeit)|[a-z] standard time",
     re.IGNORECASE,
 )
-DST = r"(dst|daylight[ -]savings?( time)?|summer ?time)"
-LOCAL_TIME_PATTERN = re.compile(
-    rf"local( time)?(\W+((with|including|incl\.?|observing|adjusted for) {DST}"
-    rf"|{DST} (is )?(observed|applied|applies|adjusted|included)))?",
-    re.IGNORECASE,
-)
-NO_DST_PATTERN = re.compile(
-    rf"\b(not?|never|without) (adjust|correct)\w+ for {DST}|{DST} (is )?not \w+", re.IGNORECASE
-)
+LOCAL_TIME_PATTERN = re.compile(r"local( time)?", re.IGNORECASE)
 # A zone that the times do not have.
 NEGATION_PATTERN = re.compile(
     r"(?<![a-z])(not( in)?|non|(convert|shift)ed[ _]from)[ _-](utc|gmt|[a-z]+/)", re.IGNORECASE
@@ -57,10 +49,11 @@ def parse_time_zone(label: str) -> tzinfo | None:
     label = label.translate(MINUS_SIGNS)
     if NEGATION_PATTERN.search(label):
         raise ValueError(label)
-    if keys := find_zone_keys(label):
-        return ZoneInfo(keys[0])
+    for name in IANA_PATTERN.findall(label):
+        if key := _load_zone_keys().get(name.lower()):
+            return ZoneInfo(key)
     match = re.fullmatch(r"(?i)(date)?[ _/]?time\w* [(\[]([a-z ]+?)( time)?[)\]]", label)
-    if match and any(not key.startswith("Etc/") for key in list_location_keys(match[2])):
+    if match and any(not key.startswith("Etc/") for key in _list_location_keys(match[2])):
         raise ValueError(label)
     words = WORD_BOUNDARY_PATTERN.sub(" ", label)
     offsets = {
@@ -74,11 +67,9 @@ def parse_time_zone(label: str) -> tzinfo | None:
     if offsets and (match := WINDOWS_PATTERN.search(label)):
         return _find_city_zone(match[1], min(offsets))
     names = {match[0].upper() for match in ABBREVIATION_PATTERN.finditer(words)}
-    words = (NO_DST_PATTERN if offsets else LOCAL_TIME_PATTERN).sub("", words)
     is_seasonal = SEASON_PATTERN.search(words) or (names and offsets == {timedelta()})
-    if is_seasonal or len(names) > len(offsets) or len(offsets) > 1:
-        raise ValueError(label)
-    if offsets and abs(min(offsets)) > MAX_OFFSET:
+    is_valid = len(names) <= len(offsets) <= 1 and all(abs(x) <= MAX_OFFSET for x in offsets)
+    if is_seasonal or not is_valid:
         raise ValueError(label)
     return timezone(offsets.pop()) if offsets else None
 
@@ -92,17 +83,6 @@ def parse_zone_name(text: str) -> tzinfo | None:
     if re.fullmatch(r"[+-]\d{3}", text) and (int(text) % 15 == 0 or int(text[2:]) % 15):
         raise ValueError(text)
     return zone
-
-
-def find_zone_keys(text: str) -> list[str]:
-    """Return the distinct IANA names in `text`."""
-    keys = (_load_zone_keys().get(name.lower()) for name in IANA_PATTERN.findall(text))
-    return list(dict.fromkeys(filter(None, keys)))
-
-
-def list_location_keys(location: str) -> list[str]:
-    """Return the IANA names that end with a `location` such as "New York" or "Eastern"."""
-    return _load_location_keys().get(location.lower().replace(" ", "_"), [])
 
 
 def match_local_offset(text: str, local_time: datetime) -> tzinfo | None:
@@ -134,11 +114,16 @@ def describe_zone_error(text: str) -> str:
 
 def _find_city_zone(cities: str, standard_offset: timedelta) -> tzinfo:
     for city in cities.split(","):
-        for key in list_location_keys(re.sub(r" time\b.*|\W+$", "", city.strip().lower())):
+        for key in _list_location_keys(re.sub(r" time\b.*|\W+$", "", city.strip().lower())):
             zone, year = ZoneInfo(key), datetime.now().year
             if standard_offset in [zone.utcoffset(datetime(year, month, 1)) for month in (1, 7)]:
                 return zone
     raise ValueError(cities)
+
+
+def _list_location_keys(location: str) -> list[str]:
+    """Return the IANA names that end with a `location` such as "New York" or "Eastern"."""
+    return _load_location_keys().get(location.lower().replace(" ", "_"), [])
 
 
 @cache
