@@ -178,7 +178,7 @@ class ReadingsParser:
         result.duplicate_count = duplicates.count
         result.has_unconverted_speeds = (
             context.stored_units.get("speed") == UNSPECIFIED_UNIT
-            and (facts.units.get("speed") or context.description.speed_unit or "km/h") != "km/h"
+            and sample_set.get_unit("speed") not in (None, "km/h")
             and "speed" in sample_set.findings.ignored_counts
         )
         return result

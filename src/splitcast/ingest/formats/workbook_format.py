@@ -106,7 +106,7 @@ def _apply_percent_formats(
     """A cell that shows 12% holds the fraction 0.12, whatever its label says."""
     context, facts = sample_set.context, sample_set.facts
     low_count, count = sample_set.occupancy_counts
-    unit = context.description.occupancy_unit or facts.units.get("occupancy")
+    unit = sample_set.get_unit("occupancy")
     if unit == "fraction" or not low_count:
         return
     # Titles and footers may have percentages too.

@@ -31,7 +31,7 @@ def check_flow_unit(samples: Samples, sample_set: SampleSet) -> None:
     A count of period_s seconds, expressed in veh/h, is a multiple of 3600 / period_s.
     """
     facts, context = sample_set.facts, sample_set.context
-    if context.description.flow_unit or "flow" in facts.units or has_api_names(facts):
+    if sample_set.get_unit("flow") or has_api_names(facts):
         return
     is_used = (samples["flow"] > 0) & (samples["period_s"] != HOUR_S)
     flows, periods = samples["flow"][is_used], samples["period_s"][is_used]

@@ -146,6 +146,11 @@ class SampleSet:
         if self.has_several_times:
             self.direction += int(np.sign(np.diff(samples["timestamp"])).sum())
 
+    def get_unit(self, quantity: Quantity) -> str | None:
+        """Return the unit of `quantity` that the input or the description states."""
+        description = self.context.description
+        return self.facts.units.get(quantity) or getattr(description, f"{quantity}_unit")
+
     def round_inclusive_periods(self, periods: NDArray[np.int32]) -> NDArray[np.int32]:
         """A range that ends with its last second or minute, such as 08:00-08:14, includes it."""
         is_undivided = (self.context.interval_s or HOUR_S) % np.maximum(periods, 1) != 0

@@ -66,7 +66,7 @@ def align_samples(samples: Samples, sample_set: SampleSet, interval_s: int) -> S
 def infer_occupancy_unit(sample_set: SampleSet, period_s: int) -> None:
     """A request is never refused, since it has other readings."""
     context, (low_count, count) = sample_set.context, sample_set.occupancy_counts
-    is_stated = context.description.occupancy_unit or "occupancy" in sample_set.facts.units
+    is_stated = sample_set.get_unit("occupancy")
     if is_stated or not count or context.stored_units.get("occupancy", "fraction") != "fraction":
         return
     share = 1 - low_count / count
@@ -74,10 +74,8 @@ def infer_occupancy_unit(sample_set: SampleSet, period_s: int) -> None:
         unit = "percent" if share >= 0.5 else None
         cause = f"{share:.0%} of the occupancies exceed 1"
     else:
-        flow_unit = sample_set.facts.units.get("flow") or context.description.flow_unit
-        denominator_s = get_flow_denominator(flow_unit or "")
-        speed_unit = sample_set.facts.units.get("speed") or context.description.speed_unit
-        speed_unit = speed_unit or context.stored_units.get("speed", "km/h")
+        denominator_s = get_flow_denominator(sample_set.get_unit("flow") or "")
+        speed_unit = sample_set.get_unit("speed") or context.stored_units.get("speed", "km/h")
         windows = sample_set.iterate_windows()
         unit = infer_small_occupancy_unit(windows, period_s, denominator_s, speed_unit)
         cause = "the occupancies are percentages, or fractions in standing traffic"
@@ -142,7 +140,7 @@ def clean_values(samples: Samples, sample_set: SampleSet, target: Quantity) -> S
     facts, findings, context = sample_set.facts, sample_set.findings, sample_set.context
     codes = set(ERROR_CODES) - facts.literal_values | set(context.description.get_error_codes())
     for quantity in sorted(facts.quantities, key=target.__ne__):
-        unit = facts.units.get(quantity) or getattr(context.description, f"{quantity}_unit")
+        unit = sample_set.get_unit(quantity)
         raw_values, periods = np.ascontiguousarray(samples[quantity]), samples["period_s"]
         stored_unit = context.stored_units.get(quantity, UNITS[quantity][0])
         is_ambiguous = quantity == facts.ambiguous_quantity
