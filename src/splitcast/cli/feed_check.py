@@ -20,9 +20,10 @@ from splitcast.errors import InputError
 from splitcast.ingest.files import parse_files
 from splitcast.ingest.parser import create_site_parser
 from splitcast.ingest.request import MAX_CELL_COUNT
+from splitcast.ingest.samples.cells import TextIndex
 from splitcast.ingest.samples.gaps import MAX_FEED_CHANCE, Spacing
 from splitcast.ingest.samples.report import ParsedReadings
-from splitcast.ingest.samples.samples import create_samples
+from splitcast.ingest.samples.samples import convert_block
 from splitcast.ingest.samples.source import SourceDescription, find_options, read_saved_descriptions
 from splitcast.schema.quantities import UNSPECIFIED_UNIT
 from splitcast.schema.readings import ReadingParts
@@ -95,7 +96,7 @@ def _check_store(configuration: SiteConfiguration) -> Iterator[Finding]:
     parameters = configuration.manifest.parameters
     if not has_store(configuration.state_directory / "readings"):
         return
-    columns: dict[str, int] = {}
+    columns = TextIndex()
     store = ReadingStore(
         configuration.state_directory, parameters.interval_s, allows_read_only=True
     )
@@ -104,12 +105,8 @@ def _check_store(configuration: SiteConfiguration) -> Iterator[Finding]:
         periods = _find_part_periods(store, max(end - STORED_SPAN_S, 0))
         windows = []
         for block in store.read_blocks(max(end - DAY_S, 0), end=end):
-            if (values := block.values.get(parameters.target)) is not None:
-                rows, indexes = np.nonzero(values >= 0)
-                detectors = [columns.setdefault(key, len(columns)) for key in block.detector_ids]
-                windows.append(samples := create_samples(rows))
-                samples["timestamp"] = block.timestamps[rows]
-                samples["detector"] = np.array(detectors)[indexes]
+            samples = convert_block(block, [columns[key] for key in block.detector_ids])
+            windows.append(samples[samples[parameters.target] >= 0])
     for period_s in sorted(periods):
         yield Finding(
             False,

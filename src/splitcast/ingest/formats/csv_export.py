@@ -15,7 +15,7 @@ from splitcast.ingest.samples.samples import (
     ERROR_CODES,
     QUANTITIES,
     Samples,
-    create_samples,
+    convert_block,
     has_value,
 )
 from splitcast.ingest.samples.timestamps import format_timestamp
@@ -44,15 +44,9 @@ def find_required_columns(
 
     def iterate_windows() -> Iterator[Samples]:
         for block in read_blocks():
-            row_count, indexes = (
-                len(block.timestamps),
-                [detectors[key] for key in block.detector_ids],
-            )
-            samples = create_samples(np.arange(row_count * len(indexes)))
-            samples["timestamp"] = block.timestamps.repeat(len(indexes))
-            samples["detector"] = np.tile(indexes, row_count)
-            for quantity in block.values.keys() & quantities:
-                samples[quantity] = block.values[quantity].ravel()
+            samples = convert_block(block, [detectors[key] for key in block.detector_ids])
+            for quantity in block.values.keys() - quantities:
+                samples[quantity] = np.nan
             yield samples
 
     spacing = Spacing((x[has_value(x)] for x in iterate_windows()), len(detectors))

@@ -3,7 +3,7 @@
 import zipfile
 import zlib
 from collections.abc import Collection
-from typing import IO, Any, get_args
+from typing import IO, Any
 
 import numpy as np
 from numpy.lib.npyio import NpzFile
@@ -12,10 +12,9 @@ from numpy.typing import NDArray
 from splitcast.errors import InputError
 from splitcast.ingest.samples.cells import encode_column, tile_column
 from splitcast.ingest.samples.sample_set import ReadContext, SampleSet
-from splitcast.ingest.samples.samples import InputFacts, create_samples
+from splitcast.ingest.samples.samples import QUANTITIES, InputFacts, create_samples
 from splitcast.ingest.samples.size_limit import check_memory
 from splitcast.ingest.samples.source import format_option
-from splitcast.schema.quantities import Quantity
 from splitcast.schema.readings import ReadingBlock
 
 MAX_TIMESTAMP = 10**10
@@ -58,7 +57,7 @@ def _load_block(stream: IO[bytes], source: str) -> tuple[ReadingBlock, bool]:
             with np.errstate(over="ignore"):
                 values = {
                     quantity: _read_array(archive, quantity).astype(np.float32, copy=False)
-                    for quantity in get_args(Quantity)
+                    for quantity in QUANTITIES
                     if quantity in archive
                 }
             is_naive = times.dtype.kind == "M"
@@ -89,9 +88,7 @@ def _read_array(archive: NpzFile, name: str) -> NDArray[Any]:
 
 
 def _check_names(names: Collection[str], source: str) -> None:
-    if not {"timestamps", "detector_ids"} <= set(names) or set(names).isdisjoint(
-        get_args(Quantity)
-    ):
+    if not {"timestamps", "detector_ids"} <= set(names) or set(names).isdisjoint(QUANTITIES):
         raise InputError(
             f"{source} must have the arrays timestamps, detector_ids and one of flow, speed and "
             f"occupancy; it has {sorted(names)[:10]}"

@@ -1,7 +1,7 @@
 """The form that every format is read into: one sample per detector and time, not yet validated."""
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, get_args
 
@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from splitcast.ingest.samples.timestamps import format_timestamp
 from splitcast.schema.quantities import Quantity
+from splitcast.schema.readings import ReadingBlock
 
 MAX_EXAMPLES_PER_CAUSE = 100
 REJECTED = -1  # period_s of a rejected sample that is kept because it shows the spacing of the rows
@@ -115,6 +116,16 @@ def create_samples(rows: NDArray[np.integer[Any]]) -> Samples:
     samples["row"] = rows
     for quantity in QUANTITIES:
         samples[quantity] = np.nan
+    return samples
+
+
+def convert_block(block: ReadingBlock, detectors: Sequence[int]) -> Samples:
+    """Return a sample per cell of `block`. `detectors` has the index of each of its columns."""
+    samples = create_samples(np.arange(len(block.timestamps)).repeat(len(detectors)))
+    samples["timestamp"] = block.timestamps.repeat(len(detectors))
+    samples["detector"] = np.tile(detectors, len(block.timestamps))
+    for quantity, values in block.values.items():
+        samples[quantity] = values.ravel()
     return samples
 
 
