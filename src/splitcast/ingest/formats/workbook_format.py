@@ -4,7 +4,6 @@ import csv
 import re
 import tempfile
 import zipfile
-from collections import Counter
 from dataclasses import replace
 from datetime import date, datetime, time, timedelta
 from itertools import islice
@@ -140,16 +139,15 @@ def _may_be_reading(shape: str, known_shapes: set[str]) -> bool:
 
 def _write_sheet(
     sheet: CalamineSheet, text: IO[str], context: ReadContext
-) -> tuple[ReadContext, Counter[str]]:
+) -> tuple[ReadContext, set[str]]:
     """Write a worksheet as CSV. Return its context, and the cell kinds of its first rows."""
-    writer, shapes = csv.writer(text), Counter[str]()
-    marks: set[str] = set()
+    writer, shapes, marks = csv.writer(text), set[str](), set[str]()
     for index, row in enumerate(sheet.iter_rows() if sheet.height else ()):
         writer.writerow(cells := [_format_cell(cell, context) for cell in row])
         texts = (cell for cell in row if isinstance(cell, str) and ("." in cell or "," in cell))
         marks |= find_decimal_marks(cell for cell in texts if _classify_cell(cell) == "n")
         if index < MAX_HEAD_LINE_COUNT and any(cells):
-            shapes["".join(map(_classify_cell, filter(None, cells)))] += 1
+            shapes.add("".join(map(_classify_cell, filter(None, cells))))
     text.seek(0)
     # Numeric cells are written with a decimal point, which says nothing about the text cells.
     return replace(context, decimal_marks=frozenset(marks)), shapes

@@ -33,10 +33,9 @@ class Evidence:
     def is_contradicted(self, field: str) -> bool:
         return len(self.get_proofs(field)) > 1
 
-    def pop_late_proofs(self) -> set[str]:
-        """Return the fields that were proved or contradicted after a cell needed them."""
+    def pop_late_proofs(self) -> bool:
+        """Return whether a field was proved or contradicted after a cell needed it."""
         counts = self._used_counts
-        fields = {key for key in counts if counts[key] < min(len(self.get_proofs(key)), 2)}
-        if fields:
+        if has_late_proof := any(counts[key] < min(len(self.get_proofs(key)), 2) for key in counts):
             counts.clear()
-        return fields
+        return has_late_proof

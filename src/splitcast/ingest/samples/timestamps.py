@@ -305,11 +305,6 @@ def _count_seconds(hour: str, minute: str, second: str | None, meridiem: str | N
     return seconds
 
 
-def get_date_part(text: str) -> str:
-    match = DATE_TIME_PATTERN.fullmatch(text)
-    return match["date"] if match else text
-
-
 def join_date_and_time(date_text: str, time_text: str, time_unit: str | None) -> str:
     """Complete a time of day with its date. A `time_text` that has a date is returned as it is."""
     if match := NUMBER_PATTERN.fullmatch(time_text[:MAX_QUOTED_LENGTH]):
@@ -329,7 +324,8 @@ def join_date_and_time(date_text: str, time_text: str, time_unit: str | None) ->
             time_text = match["time"]
         elif not CLOCK_RANGE_PATTERN.fullmatch(time_text):
             return time_text
-    return f"{get_date_part(date_text)} {time_text}"
+    match = DATE_TIME_PATTERN.fullmatch(date_text)
+    return f"{match['date'] if match else date_text} {time_text}"
 
 
 def parse_period(text: str) -> int:

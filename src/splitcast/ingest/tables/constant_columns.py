@@ -42,7 +42,9 @@ def find_constant_columns(
     indexes = [
         key for key in sorted({*unread, *foreign}) if header.cells[key] not in ignored_labels
     ]
-    rows = [row for row in header.rows if _has_time(row, time_indexes)] if indexes else []
+    rows = header.rows
+    if indexes and time_indexes:
+        rows = [row for row in rows if any(map(str.isdigit, row[time_indexes[0]]))]
     for index in indexes:
         cells = [row[index] for row in rows]
         # A line among the first rows may still be a note, which the reader skips.
@@ -65,11 +67,6 @@ def find_constant_columns(
         if hints:
             columns[index] = ConstantColumn(label, value, hints)
     return columns
-
-
-def _has_time(row: Iterable[str], time_indexes: list[int]) -> bool:
-    cells = list(row)
-    return not time_indexes or any(map(str.isdigit, cells[time_indexes[0]]))
 
 
 def _is_descriptive(name: str) -> bool:

@@ -138,7 +138,7 @@ def _find_unread_text(layout: Layout, header: Header, unread: set[int]) -> None:
     layout.notes = [*header.notes, *filter(LETTER_PATTERN.search, cells)]
 
 
-def _ends_known_id(header: Header, suffix: str) -> bool:
+def _ends_known_id(header: Header, suffix: str | tuple[str, ...]) -> bool:
     return any(key.endswith(suffix) for key in header.known_ids)
 
 
@@ -226,7 +226,7 @@ def _list_candidates(layout: Layout, header: Header, quantity: Quantity) -> Iter
 
 def _add_series_names(layout: Layout, header: Header, names: list[str]) -> None:
     """Each series of a daily table is a detector, whose id ends with the name of the series."""
-    if header.known_ids and not any(key.endswith(tuple(set(names))) for key in header.known_ids):
+    if header.known_ids and not _ends_known_id(header, tuple(set(names))):
         raise InputError(
             f"{header.source} has several series, such as {names[0]!r} and {names[-1]!r}; sum "
             f"them, or give the site a detector for each, such as ID/{names[-1]}"

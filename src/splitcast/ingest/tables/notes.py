@@ -27,6 +27,7 @@ from splitcast.ingest.tables.header_row import NUMBER_CELL_PATTERN
 from splitcast.ingest.tables.hints import HINT_PATTERNS, Hint, find_hints
 from splitcast.ingest.tables.layout import Layout
 from splitcast.region.table import MISSING_TEXTS, TIME_CELL_PATTERN
+from splitcast.schema.arrays import Booleans
 
 # Cells that need no parsing to tell that their row is no note, although they may be invalid.
 TIMESTAMP_PATTERN = re.compile(r"[-\d/.]{6,10}[ T]\d\d?:[-+\d:. ]+(?:Z|[AP]M)?|\d{9,}(?:\.\d*)?")
@@ -35,8 +36,6 @@ CLOCK_PATTERN = re.compile(r"\d\d?:\d\d[-+\d:. ]*(?:[AP]M)?")
 MAX_QUOTED_NOTE_COUNT = 100
 MAX_SCANNED_LENGTH = 200_000  # characters per input; each further note has every hint
 MIN_NOTE_LENGTH = 20  # charged for a shorter note, whose fixed cost dominates
-
-Mask = NDArray[np.bool_]
 
 
 class NoteRows(NamedTuple):
@@ -201,14 +200,14 @@ class Notes:
         describe_error = self._time_parser.describe_error
         return NoteRows(indexes[mask], lambda index: describe_error(invalid.get_text(index)))
 
-    def _find_known_detectors(self, batch: CellBatch) -> Mask:
+    def _find_known_detectors(self, batch: CellBatch) -> Booleans:
         layout = self._layout
         if not layout.id_columns:
             return np.zeros(len(batch.rows), np.bool_)
         ids = join_columns(batch, layout.id_columns, layout.join_id_parts)
         return ids.map_texts(self._context.detectors.aliases.__contains__, np.bool_)
 
-    def _find_numbers(self, batch: CellBatch) -> Mask:
+    def _find_numbers(self, batch: CellBatch) -> Booleans:
         """Return which rows have a number in a column of the target."""
         columns = (batch.columns[key] for key in self._layout.value_columns[self._layout.target])
         return np.asarray(np.any([item.map_texts(_is_number, np.bool_) for item in columns], 0))

@@ -29,6 +29,7 @@ from splitcast.ingest.tables.quality import Quality, QualityColumn, classify_qua
 from splitcast.ingest.tables.time_columns import CLOCK_PATTERN, NUMBER_PATTERN
 from splitcast.ingest.tables.time_of_day_columns import MIDNIGHT_PATTERN
 from splitcast.ingest.tables.unit_columns import UnitColumns
+from splitcast.schema.arrays import Booleans
 from splitcast.schema.quantities import Quantity
 from splitcast.schema.time_grid import DAY_S, HOUR_S
 
@@ -40,7 +41,6 @@ MIDNIGHT_MESSAGE = f"00:00 may be the start or the end of its date; set {format_
 QUALITY_OPTIONS = f"{format_option('valid_quality')}, {format_option('invalid_quality')}"
 
 OpenBatches = Callable[[], Generator[CellBatch, None, None]]
-Mask = NDArray[np.bool_]
 
 
 def read_table(
@@ -214,12 +214,12 @@ class _TableReader:
             else:
                 self._ignore_values(mask, quantity)
 
-    def _ignore_values(self, mask: Mask, quantity: Quantity) -> None:
+    def _ignore_values(self, mask: Booleans, quantity: Quantity) -> None:
         mask = mask & ~np.isnan(self._samples[quantity])
         self._findings.ignored_counts += Counter({quantity: int(mask.sum())})
         self._samples[quantity][mask] = np.nan
 
-    def _reject_rows(self, mask: Mask, message: Message, cause: str = "malformed") -> None:
+    def _reject_rows(self, mask: Booleans, message: Message, cause: str = "malformed") -> None:
         """`mask` is [row] or [row, value column]."""
         mask = mask.reshape(len(mask), -1) & ~self._is_rejected
         self._is_rejected |= mask
