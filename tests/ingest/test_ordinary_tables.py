@@ -52,9 +52,9 @@ def test_cell_with_two_units_states_both():
 
 
 def test_only_column_of_a_detector_is_not_dropped():
-    text = "time,a (High Speed),b (Ramp) / @ 09:00,90,5"
-    assert read_values(text) == EXPECTED | {(0, "b"): 5}
-    assert "--ignore-columns" in describe_refusal(text.replace("High", "Truck"))
+    assert read_values("time,a (North),b (Ramp) / @ 09:00,90,5") == EXPECTED | {(0, "b"): 5}
+    for remark in ("High Speed", "Truck Speed"):
+        assert "rename it 'a'" in describe_refusal(f"time,a ({remark}),b (Ramp) / @ 09:00,90,5")
 
 
 @pytest.mark.parametrize(

@@ -18,7 +18,6 @@ from splitcast.schema.quantities import Quantity
 SEPARATORS = ("/", "_", "-", ":", ".", " ", "|")
 MAX_CANDIDATE_COUNT = 12
 MIN_COUNTER_TIME_COUNT = 4
-ROAD_TYPE_PATTERN = re.compile(r"[(\[](high|low)[ -](speed|occupancy)[)\]]", re.IGNORECASE)
 
 
 def match_detector_columns(header: Header) -> dict[int, str]:
@@ -47,26 +46,23 @@ def find_redundant_columns(header: Header, columns: dict[int, str], target: Quan
         remark = unescape_formula(header.labels[index])[len(detector_id) :]
         words = normalize_column_name(remark).split("_")
         quantities = {QUANTITY_WORDS[word] for word in words if word in QUANTITY_WORDS}
-        is_label = words[-1] in QUANTITY_WORDS or match_roles("_".join(words))  # not "Speed Road"
+        roles = dict(match_roles("_".join(words)))
+        is_label = words[-1] in QUANTITY_WORDS or roles  # "Speed Road" is a name, and no label
         if quantities and target not in quantities and is_label:
             redundant.add(index)
-            if not match_roles("_".join(words)):
+            if not roles:
                 ambiguous_indexes.append(index)
             continue
-        is_whole = any(role == "total" for role, _ in match_roles("_".join(words)))
-        is_whole |= words == [target] or bool(
-            parse_unit(remark, target).unit and "lane" not in words
-        )
+        is_whole = "total" in roles or words == [target]
+        is_whole |= bool(parse_unit(remark, target).unit and "lane" not in words)
         groups[detector_id][index] = 2 if not remark else is_whole
-    for index in [key for key in ambiguous_indexes if groups and columns[key] not in groups]:
-        if not ROAD_TYPE_PATTERN.search(header.labels[index]):
+    for index in ambiguous_indexes:
+        if groups and columns[index] not in groups:
             raise InputError(
                 f"{header.source}: column {quote_text(header.labels[index])} may not hold "
                 f"{target}; rename it {quote_text(columns[index])}, or list it in "
                 f"{format_option('ignore_columns')}"
             )
-        redundant.remove(index)
-        groups[columns[index]][index] = 0
     for detector_id, ranks in groups.items():
         best_rank = max(ranks.values())
         best = [index for index, rank in ranks.items() if rank == best_rank]
