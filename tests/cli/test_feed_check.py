@@ -1,6 +1,8 @@
 """`site check-feeds` lists what an upgrade needs, and changes nothing."""
 
+import gzip
 import re
+from pathlib import Path
 
 import pytest
 
@@ -91,3 +93,13 @@ def test_speeds_in_mph_need_the_speed_unit_of_the_region(site):
     assert check_sample(site, text := f"{HEADER},Speed (mph)\n{START},a,7,50\n") == ""
     edit_manifest(site, "speed_unit", "")
     assert re.search("as a post: its speeds are ignored.*speed_unit", check_sample(site, text))
+
+
+def test_gzipped_site_table_applies_to_the_other_samples(site):
+    samples = Path(__file__).parents[1] / "ingest/samples"
+    paths = []
+    for name in ("datex3_site_table.xml", "datex3_measured.xml"):
+        paths.append(site.parent / f"{name}.gz")
+        content = (samples / name).read_bytes().replace(b"EX_01", b"a").replace(b"EX_02", b"b")
+        paths[-1].write_bytes(gzip.compress(content))
+    assert "No feed needs" in run_command("site", "check-feeds", site, *paths, check=False).stdout

@@ -17,7 +17,7 @@ from msgspec import structs
 from splitcast.cli.options import EXISTING_FILE, directory_argument
 from splitcast.cli.source import add_source_options, pop_description
 from splitcast.errors import InputError
-from splitcast.ingest.files import parse_files
+from splitcast.ingest.files import load_site_tables, parse_files
 from splitcast.ingest.parser import create_site_parser
 from splitcast.ingest.request import MAX_CELL_COUNT
 from splitcast.ingest.samples.cells import TextIndex
@@ -198,8 +198,10 @@ def _list_first_times(result: ParsedReadings) -> list[int]:
 
 def _is_site_table(configuration: SiteConfiguration, path: Path) -> bool:
     parser = create_site_parser(SourceDescription(), configuration, time.time())
-    with path.open("rb") as stream:
-        return parser.load_site_table(stream, str(path))
+    try:
+        return not load_site_tables(parser, [path])
+    except InputError:  # _check_sample reports it
+        return False
 
 
 def _has_clock_change(zone_name: str) -> bool:

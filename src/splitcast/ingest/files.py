@@ -35,11 +35,7 @@ def parse_files(
     parser: ReadingsParser, paths: Sequence[Path], open_file: Opener = open_binary
 ) -> list[ParsedReadings]:
     """Parse each file. DATEX II site tables among `paths` apply to all other files."""
-    data_paths, results = [], []
-    for path in paths:
-        with _open_stream(path, open_file) as stream:
-            if not parser.load_site_table(stream, str(path)):
-                data_paths.append(path)
+    data_paths, results = load_site_tables(parser, paths, open_file), []
     if not data_paths:
         raise InputError("a DATEX II site table holds no readings; pass the measured data with it")
     for path in data_paths:
@@ -48,6 +44,18 @@ def parse_files(
     parser.sum_remaining_parts()
     count_overlaps(results)
     return results
+
+
+def load_site_tables(
+    parser: ReadingsParser, paths: Sequence[Path], open_file: Opener = open_binary
+) -> list[Path]:
+    """Give `parser` the DATEX II site tables among `paths`, and return the other paths."""
+    data_paths = []
+    for path in paths:
+        with _open_stream(path, open_file) as stream:
+            if not parser.load_site_table(stream, str(path)):
+                data_paths.append(path)
+    return data_paths
 
 
 def read_readings_file(
