@@ -7,7 +7,7 @@ from itertools import pairwise
 import numpy as np
 
 from splitcast.history.feed_health import FeedHealth
-from splitcast.history.periods import Period, mark_periods, resolve_annotations, resolve_exclusions
+from splitcast.history.periods import Period, mark_periods, resolve_annotations
 from splitcast.history.reports import ScreeningReport, Span, find_flag_start, find_suspect_spans
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause
@@ -94,8 +94,7 @@ class History:
 
     def set_annotations(self, annotations: Sequence[Annotation]) -> None:
         """Replace the operator's annotations, and screen the affected readings again."""
-        periods = resolve_annotations(annotations, self._columns, self.grid.interval_s)
-        exclusions = resolve_exclusions(annotations, self._columns, self.grid.interval_s)
+        periods, exclusions = resolve_annotations(annotations, self._columns, self.grid.interval_s)
         with self._write_lock:
             self.annotations = annotations
             self.needs_reload |= self._has_input and exclusions != self._exclusions

@@ -23,36 +23,19 @@ class Period(NamedTuple):
 
 def resolve_annotations(
     annotations: Sequence[Annotation], columns: Mapping[str, int], interval_s: int
-) -> frozenset[Period]:
-    return frozenset(
-        Period(
-            annotation.kind,
-            int(annotation.start.timestamp()) // interval_s,
-            -(-int((annotation.end or annotation.start).timestamp()) // interval_s),
-            tuple(columns[name] for name in annotation.detectors if name in columns),
-            int(annotation.start.timestamp()),
-            int((annotation.end or annotation.start).timestamp()),
-        )
-        for annotation in annotations
-        if annotation.kind != "unknown_period"
-        and not columns.keys().isdisjoint(annotation.detectors)
-    )
-
-
-def resolve_exclusions(
-    annotations: Sequence[Annotation], columns: Mapping[str, int], interval_s: int
-) -> frozenset[Period]:
-    """Return the spans whose readings the history omits, since their period is unknown."""
-    return frozenset(
-        Period(
-            item.kind,
-            int(item.start.timestamp()) // interval_s,
-            -(-int(item.end.timestamp()) // interval_s) if item.end else NO_ROW,
-            tuple(columns[name] for name in item.detectors if name in columns),
-        )
-        for item in annotations
-        if item.kind == "unknown_period" and not columns.keys().isdisjoint(item.detectors)
-    )
+) -> tuple[frozenset[Period], frozenset[Period]]:
+    """Return the periods that screening uses, and those whose readings the history omits."""
+    periods, exclusions = set(), set()
+    for item in annotations:
+        if not (indexes := tuple(columns[name] for name in item.detectors if name in columns)):
+            continue
+        start, end = int(item.start.timestamp()), int((item.end or item.start).timestamp())
+        first_row, stop_row = start // interval_s, -(-end // interval_s)
+        if item.kind == "unknown_period":
+            exclusions.add(Period(item.kind, first_row, stop_row if item.end else NO_ROW, indexes))
+        else:
+            periods.add(Period(item.kind, first_row, stop_row, indexes, start, end))
+    return frozenset(periods), frozenset(exclusions)
 
 
 def mark_periods(periods: frozenset[Period], kind: Kind, rows: Integers, width: int) -> Booleans:
