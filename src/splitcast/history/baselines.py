@@ -25,9 +25,8 @@ OTHER_WEEKEND_DAY_WEIGHT = 0.3
 OTHER_DAY_TYPE_WEIGHT = 0.005
 DISTINCT_WEEKDAY_FACTOR = 1.25  # between a weekday and the others of its type
 DAILY_DECAY = 0.95
-MAX_DEVIATIONS = (
-    2.0  # median absolute deviations from the median; the middle days are never clipped
-)
+# In median absolute deviations from the median. The middle days are never clipped.
+MAX_DEVIATIONS = 2.0
 PERSISTENCE_BINS = 12
 MAX_SERVED_BIN_SHARE = 0.501  # two equal bins pass, despite rounding
 # The resolution of a served value's square root: about 2 of 100 vehicles, or 1 of 100 km/h.
@@ -62,10 +61,8 @@ def compute_typical(
     result can then jump between two times, so it is no course to follow.
     """
     grid = history.grid
-    first_ages = (
-        1
-        + np.maximum(end_times - grid.interval_s - (history.latest_timestamp or 0) - 1, 0) // DAY_S
-    )
+    leads_s = end_times - grid.interval_s - (history.latest_timestamp or 0) - 1
+    first_ages = 1 + np.maximum(leads_s, 0) // DAY_S
     ages = np.arange(history.parameters.history_days)[:, None]
     local_times = grid.convert_to_local(end_times) - DAY_S * (first_ages + ages)  # [day, T]
     times = end_times - DAY_S * (first_ages + ages)

@@ -25,9 +25,8 @@ WARM_UP_DAYS = 1.5
 MIN_CONSTANT_ROWS = 16
 MIN_SHIFT_DURATION_S = 1800  # for which a majority that is now silent must have shown a shift
 MIN_TRAFFIC_SHARE = 1 / 3  # of a detector's low reference at the shift's level, to show it
-UNDECIDED_ZEROS_S = (
-    6 * HOUR_S
-)  # after which an undeclared stop of one detector counts as its failure
+# After this time, an undeclared stop of one detector counts as its failure.
+UNDECIDED_ZEROS_S = 6 * HOUR_S
 
 
 class Disruption(NamedTuple):

@@ -50,10 +50,8 @@ class ScreenedReadings:
         self._first_row = NO_ROW
         self._ongoing_rows = np.full(self._width, NO_ROW)
         self._closure_rows = np.zeros(self._width, np.int64)  # a new shift is hidden before them
-        self._shift_rows = (
-            NO_ROW,
-            NO_ROW,
-        )  # from which shifts of the target and of speed are visible
+        # The rows from which a shift of the target, and one of speed, is visible.
+        self._shift_rows = NO_ROW, NO_ROW
 
     def write_rows(self, rows: Integers, values: Mapping[Quantity, Floats]) -> bool:
         """Merge values [len(rows), D] of at most one day. Return false if all have expired."""
@@ -186,9 +184,8 @@ class ScreenedReadings:
             earlier = onsets - np.arange(self._run_rows + 1)
             values = readings.read_rows(rows, column)[earlier.clip(0), columns]
             is_same = values == values[:, :1]
-            is_same &= np.logical_and.accumulate(is_same | np.isnan(values), axis=1) & (
-                earlier >= 0
-            )
+            is_same &= np.logical_and.accumulate(is_same | np.isnan(values), axis=1)
+            is_same &= earlier >= 0
             is_same &= causes[earlier.clip(0), columns] == Cause.NONE
             runs, ages = np.nonzero(is_same)
             # Reversed, so that the nearest onset wins, whichever range is read.

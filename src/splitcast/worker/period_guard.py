@@ -68,8 +68,9 @@ class PeriodGuard:
             finer = self._find_finer_spans(history, detectors[is_used], times[is_used])
             coarser = self._find_coarser_spans(history, detectors[is_used], times[is_used])
         for index in set(indexes[np.append(stated, detectors[~is_used])].tolist()) - {-1}:
-            columns = (np.unique(x[indexes[x] == index]).tolist() for x in (stated, detectors))
-            self._end_span(history, annotations[index], next(columns), next(columns), times, now)
+            stated_columns = np.unique(stated[indexes[stated] == index]).tolist()
+            other_columns = np.unique(detectors[indexes[detectors] == index]).tolist()
+            self._end_span(history, annotations[index], stated_columns, other_columns, times, now)
         if finer:
             self._apply_edit(history, partial(add_spans, contradiction="finer", spans=finer))
             self._recent_times[history.get_columns(finer)] = 0
@@ -270,8 +271,7 @@ def _find_coarse_row(history: History, column: int, row: int, row_count: int) ->
     # The oldest gap may have lowered the factor by chance, so the least likely length decides.
     equal_counts = np.zeros(len(factors))
     for factor in np.unique(factors):
-        equal_counts[factors == factor] = (gaps[: len(factors)] == factor).cumsum()[
-            factors == factor
-        ]
+        has_factor = factors == factor
+        equal_counts[has_factor] = (gaps[: len(factors)] == factor).cumsum()[has_factor]
     chances = compute_log_chances(factors, np.arange(1, len(factors) + 1), equal_counts)
     return row - int(ages[chances.argmin()]) if chances.min() < math.log(MAX_FEED_CHANCE) else None

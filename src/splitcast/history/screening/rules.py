@@ -121,9 +121,8 @@ class DetectorRules:
             values, is_set = values[:, columns], is_excess[:, columns]
             is_released = (values >= 0) & ~(values > self._release_limits[:, columns][hours])
             is_released |= values * self._tolerances.level_factor < previous[:, columns]
-            is_excess[:, columns] = fill_forward(is_set, is_set | is_released, was_excess[columns])[
-                1:
-            ]
+            filled = fill_forward(is_set, is_set | is_released, was_excess[columns])
+            is_excess[:, columns] = filled[1:]
         return is_excess
 
     def sum_repeat_evidence(

@@ -101,10 +101,8 @@ class LevelState(NamedTuple):
         """Return the shift, then those of its confirmed columns, each limited to its own ones."""
         if self.shift is None:
             return []
-        inner, others = (
-            self.shift.confirmed_state,
-            self.shift.mark_columns(width).nonzero()[0].tolist(),
-        )
+        inner = self.shift.confirmed_state
+        others = self.shift.mark_columns(width).nonzero()[0].tolist()
         return [self.shift] + [
             item._replace(confirmed_columns=(*item.confirmed_columns, *others))
             for item in (inner.list_shifts(width) if inner else [])

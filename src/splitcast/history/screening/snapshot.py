@@ -117,10 +117,8 @@ def _select_detectors(snapshot: Snapshot, detector_ids: tuple[str, ...]) -> Snap
     days = {}
     for number, day in snapshot.days.items():
         rows, old_columns = np.divmod(day.indices, len(columns))
-        indices, is_kept = (
-            rows * len(sources) + destinations[old_columns],
-            destinations[old_columns] >= 0,
-        )
+        indices = rows * len(sources) + destinations[old_columns]
+        is_kept = destinations[old_columns] >= 0
         days[number] = Day(0, indices[is_kept], day.causes[is_kept])
     return Snapshot(
         frozenset(),

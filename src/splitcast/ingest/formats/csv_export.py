@@ -53,16 +53,11 @@ def find_required_columns(
     valued = Spacing((x[~np.isnan(x[target])] for x in iterate_windows()), len(detectors))
     if find_coarser_period(spacing, interval_s) or len(valued.find_coarse_runs(interval_s)):
         columns["period_s"] = str(interval_s)
-    is_fraction = has_occupancy and (
-        parameters.target != "occupancy" or parameters.unit == "fraction"
-    )
-    speed_unit = parameters.get_speed_unit()
-    if (
-        is_fraction
-        and infer_small_occupancy_unit(iterate_windows(), interval_s, speed_unit=speed_unit)
-        != "fraction"
-    ):
-        columns["occupancy_unit"] = "fraction"
+    if has_occupancy and (parameters.target != "occupancy" or parameters.unit == "fraction"):
+        speed_unit = parameters.get_speed_unit()
+        unit = infer_small_occupancy_unit(iterate_windows(), interval_s, speed_unit=speed_unit)
+        if unit != "fraction":
+            columns["occupancy_unit"] = "fraction"
     return columns
 
 

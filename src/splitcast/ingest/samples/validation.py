@@ -81,11 +81,8 @@ def infer_occupancy_unit(sample_set: SampleSet, period_s: int) -> None:
         cause = "the occupancies are percentages, or fractions in standing traffic"
     if unit is None and not context.max_cell_count:
         raise InputError(f"{context.source}: {cause}; set {format_option('occupancy_unit')}")
-    if (
-        unit is None
-        and context.description.quantity == "occupancy"
-        and share > MAX_FRACTION_OUTLIER_SHARE
-    ):
+    is_target = context.description.quantity == "occupancy"
+    if unit is None and is_target and share > MAX_FRACTION_OUTLIER_SHARE:
         unit = "fraction"  # as the region declares, so the values above 1 are rejected
     if unit is None:
         sample_set.facts.ambiguous_quantity = "occupancy"

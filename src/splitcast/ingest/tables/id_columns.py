@@ -85,9 +85,8 @@ def check_row_numbers(header: Header, index: int, times: list[int], used: list[i
         return
     row_times = [tuple(row[key] for key in times) for row in header.rows]
     numbers = sorted(map(int, cells))
-    is_counter = len(set(row_times)) >= MIN_COUNTER_TIME_COUNT and numbers[-1] - numbers[0] < len(
-        cells
-    )
+    is_consecutive = numbers[-1] - numbers[0] < len(cells)
+    is_counter = is_consecutive and len(set(row_times)) >= MIN_COUNTER_TIME_COUNT
     rivals = [
         key
         for key in header.list_available().difference(used)

@@ -111,13 +111,10 @@ class Notes:
         if self._context.description.ignore_notes:
             notes = {}
         columns = self._constant_columns.values()
+        time = self._layout.time
         has_period = facts.period_s or self._context.description.source_interval
-        has_period_column = (
-            self._layout.time.period is not None or self._layout.time.end is not None
-        )
-        if not (has_period or has_period_column) and any(
-            "period" in item.hints for item in columns
-        ):
+        has_period = has_period or time.period is not None or time.end is not None
+        if not has_period and any("period" in column.hints for column in columns):
             options.append("source_interval")
             hints.add("period")
         values = {column.label: column.value for column in columns if column.hints & hints}

@@ -85,10 +85,8 @@ def find_date_columns(header: Header) -> TimeColumns:
 
 def find_time_columns(header: Header) -> TimeColumns:
     columns = TimeColumns(dates=_find_dates(header), end=header.find_column("end"))
-    columns.times, columns.time_unit = (
-        header.find_columns("timestamp"),
-        header.description.time_unit,
-    )
+    columns.times = header.find_columns("timestamp")
+    columns.time_unit = header.description.time_unit
     fields = header.match_fields("hour", "minute")
     if fields and columns.dates and columns.times in ([], fields[:1]):
         columns.times = fields + header.match_fields("second")
@@ -118,11 +116,8 @@ def find_time_columns(header: Header) -> TimeColumns:
             f"{format_option('date_column')}"
         )
     if not columns.dates:
-        columns.dates = [
-            index
-            for index in _find_by_content(header, DATE_CELL_PATTERN)
-            if index not in columns.times
-        ]
+        dates = _find_by_content(header, DATE_CELL_PATTERN)
+        columns.dates = [index for index in dates if index not in columns.times]
         _check_serial_numbers(header, columns)
     name = normalize_column_name(header.labels[columns.times[0]])
     columns.is_end_time |= bool(END_NAME_PATTERN.search(name))
@@ -229,13 +224,11 @@ def _find_period_column(columns: TimeColumns, header: Header) -> None:
         return
     number = float(cell.replace(",", "."))
     gap_s = min(_list_clock_gaps([row[columns.times[0]] for row in header.rows]), default=None)
-    for period_s in (gap_s, header.description.source_interval, header.context.interval_s):
+    known_periods = gap_s, header.description.source_interval
+    for period_s in (*known_periods, header.context.interval_s):
         if period_s in (number, 60 * number):
             columns.period_unit_s = round(period_s / number)
-            columns.is_period_unit_assumed = period_s not in (
-                gap_s,
-                header.description.source_interval,
-            )
+            columns.is_period_unit_assumed = period_s not in known_periods
             return
     raise InputError(
         f"{header.source}: column {quote_text(name)} states a period of {cell} without a unit; set "
