@@ -41,7 +41,7 @@ class Disruption(NamedTuple):
 
 
 class FeedHealth:
-    """The state of each detector at one origin."""
+    """Each detector's flags, and the ongoing disruptions, at one origin of forecasts."""
 
     def __init__(self, readings: ScreenedReadings, origin: int) -> None:
         self.origin, self._readings = origin, readings

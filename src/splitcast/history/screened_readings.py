@@ -29,7 +29,10 @@ IS_RUN_CAUSE = np.array([cause in (Cause.STUCK, Cause.DEAD, Cause.CLOSED) for ca
 
 
 class ScreenedReadings:
-    """Call write_rows, then update_means. Other threads may read meanwhile."""
+    """Holds the window's readings, screens them, and keeps the bin means of the usable ones.
+
+    Call write_rows, then update_means. Other threads may read meanwhile.
+    """
 
     def __init__(self, parameters: RegionParameters, grid: TimeGrid, nearby: Integers) -> None:
         self.grid, self.target, self._width = grid, parameters.target, len(nearby)

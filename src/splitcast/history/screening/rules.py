@@ -38,7 +38,7 @@ MIN_DIVIDED_REPEAT_RATE = 0.45  # totals that are divided in two repeat in half 
 
 
 class DetectorRules:
-    """The thresholds of one day, each [hour, D]."""
+    """Finds spikes, excess, stuck values and zeros, by one day's thresholds [hour, D]."""
 
     def __init__(self, reference: Reference, tolerances: Tolerances, interval_s: int) -> None:
         self.reference = reference

@@ -64,7 +64,11 @@ MIN_DECLARED_SHARE = 1 / 3  # of the detectors, for a declared event to explain 
 
 
 class Screener:
-    """Writes `causes` for the target in `readings`. Other threads may read its attributes."""
+    """Applies the rules to `readings`, and writes the verdicts to `causes` and `speed_causes`.
+
+    It keeps checkpoints of its state, from which it resumes when an earlier reading changes. Other
+    threads may read its attributes.
+    """
 
     def __init__(
         self,

@@ -162,7 +162,10 @@ class _Sample(NamedTuple):
 
 
 class ShiftFinder:
-    """Tracks the level of one quantity. Steps are logarithms, in pairs of down and up."""
+    """Tracks the site's level of one quantity, and starts, classifies and ends its shifts.
+
+    Levels and steps are logarithms. Each pair of step limits is (down, up).
+    """
 
     def __init__(self, quantity: Quantity, readings: Mapping[Quantity, Ring], interval_s: int):
         self.learned_factors: Factors = ()  # those of the ScreeningState, for find_shifts

@@ -30,7 +30,10 @@ def format_number(value: float) -> str:
 
 
 class NumberParser:
-    """`is_point_default`: commas separate the cells, so a point is no thousands separator."""
+    """Parses value cells, and records which decimal mark they prove.
+
+    `is_point_default` means that commas separate the cells, so a point is no thousands separator.
+    """
 
     def __init__(self, evidence: Evidence, is_point_default: bool, marks: frozenset[str]) -> None:
         self._marks = marks

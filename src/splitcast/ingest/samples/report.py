@@ -27,6 +27,8 @@ BAD_ROW_CAUSES = ("misaligned", "unknown_detector", "invalid_timestamp")
 
 @dataclass
 class ParsedReadings:
+    """The readings of one input that are to be stored, and the report on all of its rows."""
+
     source: str
     target: Quantity
     interval_s: int

@@ -63,6 +63,11 @@ class _Run(NamedTuple):
 
 
 class SampleSet:
+    """Collects the samples of one input, and resolves their detectors and times.
+
+    Call add_samples for each batch, then resolve_clock_changes, and then iterate_windows.
+    """
+
     def __init__(
         self,
         context: ReadContext,

@@ -33,7 +33,7 @@ def _describe(text: str) -> Meta:
 class SourceDescription(
     msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True
 ):
-    """None means that the input or the region decides."""
+    """The options that say how to read a feed. None means that the input or the region decides."""
 
     encoding: Annotated[str | None, _describe("Of CSV, such as cp1252; default utf-8.")] = None
     sheet: Annotated[str | None, _describe("Name of the worksheet of a workbook.")] = None

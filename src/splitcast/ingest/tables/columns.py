@@ -33,7 +33,11 @@ Rows = Sequence[Sequence[str]]
 
 
 class Header:
-    """The labels of a table, with its first `rows`, each as long as they, and the `notes` above."""
+    """Finds the columns that have a role, such as "timestamp", by the description or by name.
+
+    `cells` are the labels. `rows` are the first rows, each at least as long as `cells`, and `notes`
+    are the lines above the labels.
+    """
 
     def __init__(
         self, cells: Sequence[str], context: ReadContext, rows: Rows = (), notes: Sequence[str] = ()

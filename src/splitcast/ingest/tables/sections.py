@@ -18,7 +18,10 @@ MAX_REQUEST_LABEL_COUNT = 30_000  # cells of notes and changed headers; each is 
 
 
 class Sections:
-    """Follows the headers, and knows where the present one has the columns of the first."""
+    """Tracks the headers of a table. Each begins a section, which may reorder the columns.
+
+    `positions` maps a column's index under the first header to its index in the present section.
+    """
 
     def __init__(
         self, table: Table, layout: Layout, context: ReadContext, label_rows: Rows = ()

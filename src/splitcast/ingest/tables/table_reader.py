@@ -82,6 +82,11 @@ def _check_date_order(evidence: Evidence, sample_set: SampleSet, source: str) ->
 
 
 class _TableReader:
+    """Makes one pass over a table: converts each batch to samples, and adds them to `sample_set`.
+
+    It rejects the rows whose own cells are at fault. SampleSet and `validation` check the rest.
+    """
+
     def __init__(
         self,
         layout: Layout,

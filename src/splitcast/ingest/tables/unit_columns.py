@@ -19,6 +19,8 @@ MAX_UNIT_COUNT = 100  # distinct texts of a batch that are parsed
 
 
 class UnitColumns:
+    """Takes each quantity's unit from the first cell that states one, and finds the other units."""
+
     def __init__(self, context: ReadContext, facts: InputFacts, evidence: Evidence) -> None:
         self._context, self._facts, self._evidence = context, facts, evidence
         self._first_units: dict[tuple[int, Quantity], StatedUnit] = {}  # by column
