@@ -92,7 +92,7 @@ def _check_settings(configuration: SiteConfiguration) -> Iterator[Finding]:
 
 
 def _check_store(configuration: SiteConfiguration) -> Iterator[Finding]:
-    """The store does not record whether a feed has stated its period."""
+    """Report finer or coarser stored rows. Whether their feed states its period is unknown."""
     parameters = configuration.manifest.parameters
     if not has_store(configuration.state_directory / "readings"):
         return
@@ -144,7 +144,7 @@ def _check_sample(
     imported, posted = (_parse_sample(configuration, description, paths, x) for x in (False, True))
     texts = {"as a post": _list_losses(posted), "as an import": _list_losses(imported)}
     if isinstance(posted, ParsedReadings):
-        # Beside whole intervals, rows off the grid are what a finer feed's post shows.
+        # A short post of a finer feed shows only as misaligned rows beside the accepted ones.
         lines = [line for line in posted.describe_rejections() if " as misaligned" in line]
         texts["as a post"] += lines
     elif isinstance(imported, ParsedReadings) and not find_options(str(posted)):

@@ -47,7 +47,7 @@ class History:
         self.version = 0
         self.latest_timestamp: int | None = None
         self.annotations: Sequence[Annotation] = ()
-        self.needs_reload = False  # its readings were added under other `_exclusions`
+        self.needs_reload = False  # `_exclusions` has changed since readings were added
         self._exclusions: frozenset[Period] = frozenset()
         self._has_input = False
         self._columns = {detector_id: index for index, detector_id in enumerate(detector_ids)}
@@ -207,7 +207,7 @@ class History:
         screener, rows = self._readings.screener, end_times // self.grid.interval_s - 1
         is_unlearned = mark_periods(screener.periods, "event", rows, len(self.detector_ids))
         for shift in self._readings.get_shifts().values():
-            if not shift.is_wrong:  # whose readings are masked, unlike the other quantities
+            if not shift.is_wrong:  # a wrong shift masks only its own quantity
                 is_shifted = shift.mark_columns(len(self.detector_ids))
                 is_unlearned |= (rows >= shift.first_row)[..., None] & is_shifted
         return is_unlearned

@@ -11,7 +11,7 @@ from splitcast.settings.annotations import Annotation, Kind
 
 
 class Period(NamedTuple):
-    """It has the rows that the annotation overlaps."""
+    """An annotation, with the rows that it overlaps and the columns of its detectors."""
 
     kind: Kind
     first_row: int

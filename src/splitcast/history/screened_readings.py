@@ -282,7 +282,7 @@ class ScreenedReadings:
         return any(ring.read_rows(rows).any() for ring in rings)
 
     def _list_shifts(self, level: LevelState) -> list[Shift]:
-        """Omits a shift whose readings have stopped while others go on."""
+        """Return the shifts of level, except one whose readings have stopped while others go on."""
         first_row = self.screener.stop_row - self._run_rows
         return [shift for shift in level.list_shifts(self._width) if shift.reading_row >= first_row]
 
@@ -295,7 +295,7 @@ class ScreenedReadings:
     def _invalidate_from(self, row: int) -> None:
         latest_row = self.targets.latest_row
         row = max(row, latest_row + 1 - self.targets.capacity)
-        # A confirmation before the first reading changes nothing but a carryover.
+        # A change before the first reading, such as a confirmation, can affect only a carryover.
         if row < self._first_row and self.screener.get_carryover() is None:
             row = self._first_row
         if row <= latest_row:

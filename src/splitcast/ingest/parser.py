@@ -52,7 +52,7 @@ class ReadingsParser:
 
     def __init__(self, context: ReadContext) -> None:
         self._context = context
-        self.has_store = False  # which keeps the parts of incomplete intervals
+        self.has_store = False  # whether a store can keep the parts of incomplete intervals
         self._site_table: SiteTable = {}
         self._spool = Spool()
         self._incomplete: list[tuple[ParsedReadings, Samples]] = []
@@ -201,6 +201,7 @@ class ReadingsParser:
             self._incomplete[index] = other, parts[~np.isin(old, new)]
 
     def _add_blocks(self, result: ParsedReadings, samples: Samples, returns_parts: bool) -> None:
+        """Add sorted `samples` to `result`. Finer ones are summed, unless `returns_parts`."""
         interval_s, periods_s = result.interval_s, samples["period_s"]
         detector_ids = self._context.detectors.detector_ids
         is_uniform = not np.count_nonzero(periods_s != periods_s[0])
@@ -267,7 +268,8 @@ def create_site_parser(
     return ReadingsParser(context)
 
 
-_get_detector_index = lru_cache(1)(DetectorIndex)  # it is immutable unless it accepts any id
+# Requests can share a DetectorIndex, since only one with accepts_any changes.
+_get_detector_index = lru_cache(1)(DetectorIndex)
 
 
 def _peek_head(stream: IO[bytes]) -> bytes:

@@ -34,7 +34,7 @@ from splitcast.settings.unknown_periods import NOTES, Span, add_spans, end_spans
 RECENT_ROW_COUNT, MIN_OFF_GRID_ROW_COUNT = 20, 8  # per detector, for a finer feed
 SEARCH_ROW_COUNT = 512  # intervals in which a coarser spacing must show
 MIN_COARSE_GAP_COUNT = 4  # fewer within SEARCH_ROW_COUNT never reach MAX_FEED_CHANCE
-MIN_ADJACENT_ROW_COUNT = 5  # which show that a feed is no longer coarser
+MIN_ADJACENT_ROW_COUNT = 5  # so many adjacent readings show that a feed is no longer coarser
 MAX_LISTED_DETECTORS = 5
 
 
@@ -81,16 +81,18 @@ class PeriodGuard:
         detector_count = len(history.detector_ids)
         if history.detector_ids != self._detector_ids:
             self._detector_ids, self._annotations = history.detector_ids, None
-            # Ascending, and padded with 0. Only a row off the grid begins a detector's record.
+            # Each detector's newest row times, ascending and padded with 0. They are recorded only
+            # from its first row off the grid on.
             self._recent_times = np.zeros((detector_count, RECENT_ROW_COUNT), np.int64)
-            self._coarse_rows = np.zeros(detector_count, np.int64)  # the last after regular gaps
+            # Each detector's last row that followed regular gaps.
+            self._coarse_rows = np.zeros(detector_count, np.int64)
         if (annotations := history.annotations) is not self._annotations:
             self._annotations, self._span_indexes = annotations, np.full(detector_count, -1)
             for span in list_open_spans(annotations):
                 self._span_indexes[history.get_columns(span.detectors)] = annotations.index(span)
 
     def _apply_edit(self, history: History, edit: Callable[[bytes], bytes]) -> None:
-        """In a read-only site directory, the edit lasts until the next restart."""
+        """Edit the annotations. In a read-only directory, that lasts until the next restart."""
         try:
             self._update_annotations(edit)
         except StorageError as error:
@@ -119,7 +121,8 @@ class PeriodGuard:
         self._recent_times[columns[:, 0]] = recent * is_off_grid.any(axis=1, keepdims=True)
         is_extra = is_off_grid & history.find_readings(rows, columns)
         counts, spans = is_off_grid.sum(axis=1), {}
-        # A feed without aligned rows stores nothing, and one bad interval is no feed.
+        # A feed without aligned rows stores nothing, so it needs no span. Neither does a feed whose
+        # rows off the grid all lie in one interval.
         is_finer = (counts >= MIN_OFF_GRID_ROW_COUNT) & (2 * is_extra.sum(axis=1) >= counts)
         for index, column in zip(np.flatnonzero(is_finer), columns[is_finer, 0], strict=True):
             if np.ptp(rows[index, is_extra[index]]):
@@ -236,7 +239,7 @@ def list_period_problems(history: History) -> Iterator[Problem]:
 
 
 def _create_span(history: History, column: int, first_row: int, last_row: int) -> Span:
-    """A backfill's span ends at the next reading, so the live feed stays in use."""
+    """Return an open span, or for a backfill one that ends at the detector's next reading."""
     interval_s = history.grid.interval_s
     rows = range(last_row + 1, max(last_row, (history.latest_timestamp or 0) // interval_s) + 1)
     later_times = (rows.start + np.flatnonzero(history.find_readings(rows, column))) * interval_s

@@ -25,7 +25,7 @@ FACTORS: dict[Quantity, float] = {"flow": 1.5, "speed": 1.2, "occupancy": 4.0}
 PEAK_SHARES: dict[Quantity, float] = {"flow": 0.5, "speed": 1.0, "occupancy": 0.33}
 COUNT_MARGIN = 1.5  # in square roots of an hour's count: 3 deviations of Poisson noise
 MAX_CHECKS_PER_HOUR = 4
-MIN_READING_COUNT = 2  # of an hour that has over 2 intervals
+MIN_READING_COUNT = 2  # for an hour's mean; 1 suffices if the hour has at most 2 intervals
 # How long a masked level must exceed the envelope, so that the end of its masking is in doubt.
 MAX_MASKED_HOURS = 3
 MAX_FLOAT16 = float(np.finfo(np.float16).max)

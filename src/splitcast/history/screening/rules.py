@@ -150,7 +150,7 @@ class DetectorRules:
         terms[is_shared] = np.minimum(terms[is_shared], self._site_repeat_evidence)
         terms += jump_evidence.astype(np.int32) * is_start
         evidence = sum_runs(terms, is_start, initial)
-        # It holds through a gap, where values is NaN.
+        # A stuck run continues through a gap, where values is NaN.
         is_stuck = ~is_start & (evidence >= STUCK_EVIDENCE) & (previous != self.reference.floor)
         return is_stuck, np.minimum(evidence[-1], STUCK_EVIDENCE)
 

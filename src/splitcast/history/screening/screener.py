@@ -59,7 +59,8 @@ BLOCK_SIZE = 1 << 17  # readings that are screened at once, so that temporaries 
 EVENT_SHARE = 0.1  # of the typical traffic, to which a declared event may reduce a road
 EVENT_CEILING_FACTOR = 2.0  # times the site's highest ceiling, which a declared event may reach
 MIN_TRAFFIC_READINGS = 3  # masked as too high within an hour; zeros between them are no closure
-DUE_READINGS = (10, 30)  # above 0, so that a shortfall is no chance, at zero rates of 0 and 1
+# The readings above 0 that must be due before a shortfall is no chance, at zero rates of 0 and 1.
+DUE_READINGS = (10, 30)
 MIN_DECLARED_SHARE = 1 / 3  # of the detectors, for a declared event to explain a shift
 
 
@@ -190,7 +191,7 @@ class Screener:
                 self.speed_causes.write_rows(rows, causes[1])
         if (carryover := self.get_carryover()) is None:
             return first_row if first_row < min(self._checkpoints) else stop
-        if carryover.row < first_day * day_rows:  # no reading shows that it is of this history
+        if carryover.row < first_day * day_rows:  # the snapshot ends before the window
             self._set_carryover(clear_columns(carryover, ~find_masked_columns(carryover.state)))
         elif carryover.row > max(first_row, first_day * day_rows):
             self._clear_replaced_columns()
@@ -487,7 +488,7 @@ class Screener:
         )
 
     def _find_queues(self, rows: range, reference: Reference) -> tuple[Booleans, Booleans]:
-        """Call it after _find_shifts, which screens the speeds."""
+        """Return find_queues of rows. Call it after _find_shifts, which screens the speeds."""
         speeds = np.full((len(rows), self._width), np.nan, np.float32)
         if self._has_speeds():
             is_usable = self.speed_causes.read_rows(rows) < FIRST_SUSPECT

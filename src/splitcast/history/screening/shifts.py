@@ -47,7 +47,8 @@ MAX_UNMEASURED_S = 3 * DAY_S  # a shift ends after readings that have no level f
 MAX_USUAL_DEVIATION, MIN_USUAL_SHARE = 0.12, 0.8  # from the typical speed; of the detectors
 FAST_QUANTILE = 0.9  # of the detectors' speeds, which few jams reach
 FREE_FLOW_S, MAX_FREE_FLOW_DEVIATION = 1800, 0.2  # of that quantile from the highest usual speeds
-# Any reference suffices for such a step, or for such a rise that is a unit above all known levels.
+# A step of EXTREME_STEP is a fault even without a supporting reference. So is one of EXTREME_RISE
+# that ends a unit factor above all known levels.
 EXTREME_STEP, EXTREME_RISE = math.log(20), math.log(8)
 
 
@@ -286,7 +287,7 @@ class ShiftFinder:
         elapsed_s = (sample.row - state.row) * self._interval_s
         is_comparable = elapsed_s <= MAX_GAP_S and sample.has_reference == state.has_reference
         if shift and not (shift.is_wrong or sample.has_quorum):
-            # The others may only be late.
+            # The missing detectors may only be late, so the sample changes nothing.
             if (sample.row - shift.quorum_row) * self._interval_s <= MAX_GAP_S:
                 return state
         elif (
@@ -369,7 +370,7 @@ class ShiftFinder:
         return None if is_refuted else shift
 
     def _start_shift(self, state: LevelState | None, sample: _Sample) -> Shift | None:
-        """state is None after a gap."""
+        """Return an unclassified shift if sample steps away from state (None after a gap)."""
         level, (down, up), unit_up = sample.level, self._steps, self._unit_steps[1]
         if not sample.has_reference:
             if state is None:
@@ -526,7 +527,7 @@ class ShiftFinder:
         return bool(2 * len(ratios) > row_count and is_free_flow.all())
 
     def _has_ended_without_level(self, state: LevelState, row: int, values: Floats) -> bool:
-        """values [D] are too few or too small to have a level."""
+        """Return whether a shift ends at values [D], which are too few or too small for a level."""
         if (shift := state.shift) is None or not len(values := values[values > 0]):
             return False
         offset = shift.get_offset()

@@ -99,6 +99,7 @@ def add_envelopes(content: bytes, grid: TimeGrid) -> bytes:
             means[..., first_rows * grid.interval_s > day * DAY_S] = np.nan
             hours = grid.get_local_hours(np.array([day * DAY_S + 12 * HOUR_S]))
             envelope = envelope.learn_day(np.roll(means, hours[0] - 12, axis=1), day * DAY_S)
+            # learn_day skips a detector until its deviation ends, here until the checkpoint.
             is_mature = (envelope.day_counts >= MIN_DAY_COUNT).any(axis=1)
             envelope = envelope._replace(deviation_ends=is_mature * row * grid.interval_s)
         summaries = {x: y for x, y in summaries.items() if x >= row * grid.interval_s // DAY_S - 1}

@@ -25,7 +25,7 @@ BLOCK_LENGTH = 1 << 16  # characters; short, since splitting holds the GIL
 ARROW_BLOCK_LENGTH = 1 << 21
 MAX_BLOCK_CELL_COUNT = 1 << 21  # short rows under a wide header are padded
 MAX_LINE_LENGTH = 1 << 18
-MAX_LABEL_SHARE = 0.05  # of a block's rows; more are not worth testing twice
+MAX_LABEL_SHARE = 0.05  # a block with more rows that may be headers is split row by row
 
 
 def iterate_batches(

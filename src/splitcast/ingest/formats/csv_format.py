@@ -40,7 +40,7 @@ def read_csv(stream: IO[bytes], context: ReadContext) -> SampleSet:
 def read_text(
     text: IO[str], context: ReadContext, is_worksheet: bool = False, outer_notes: Sequence[str] = ()
 ) -> SampleSet:
-    """`outer_notes` are notes outside `text`, such as the rows of another worksheet."""
+    """Read a table. `outer_notes` lie outside `text`, such as in another worksheet."""
     head = _read_head(text, context.source, bool(context.description.no_header))
     table = replace(find_header(head, context), has_times=True)
     rows = list(islice(table.iterate_rows(), MAX_HEAD_LINE_COUNT))

@@ -142,7 +142,7 @@ class _MeasuredValues:
         if value.findtext("forecast", "").strip() in TRUE_TEXTS:
             self._report_skipped("forecast")
         elif any(item.tag in FAULT_TAGS for item in value):
-            self.values["occupancy"][index] = math.nan  # or the other lanes would be averaged
+            self.values["occupancy"][index] = math.nan  # so that the mean of the lanes is missing
         elif len(contents) > 1:
             self._report_skipped("TimeProfiledPhysicalQuantity")
         elif contents:

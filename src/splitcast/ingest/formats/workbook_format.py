@@ -102,7 +102,10 @@ def _is_note(text: str, context: ReadContext) -> bool:
 def _apply_percent_formats(
     sample_set: SampleSet, stream: IO[bytes], sheet_name: str, first_column: int
 ) -> None:
-    """A cell that shows 12% holds the fraction 0.12, whatever its label says."""
+    """Read occupancies as fractions if their cells are formatted as percent, or refuse a mix.
+
+    A cell that shows 12% holds the fraction 0.12, whatever its label says.
+    """
     context, facts = sample_set.context, sample_set.facts
     low_count, count = sample_set.occupancy_counts
     unit = sample_set.get_unit("occupancy")
@@ -159,7 +162,7 @@ def _classify_cell(cell: str) -> str:
 
 
 def _format_cell(value: object, context: ReadContext) -> str:
-    """A workbook stores times as fractions of a day, so they are rounded to seconds."""
+    """Return a cell as CSV text. Times are fractions of a day, so they are rounded to seconds."""
     if isinstance(value, datetime):
         return str((min(value, datetime.max - HALF_SECOND) + HALF_SECOND).replace(microsecond=0))
     if isinstance(value, date):  # a timestamp at midnight has this type too

@@ -32,7 +32,7 @@ class Record(NamedTuple):
 
 
 class _TagSizeLimit:
-    """The parser builds all attributes of a tag before it reports the tag."""
+    """A stream that limits the size of a tag, which the parser builds whole before reporting it."""
 
     def __init__(self, stream: IO[bytes]) -> None:
         self.unparsed_size = 0  # bytes read since the last tag

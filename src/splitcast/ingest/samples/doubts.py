@@ -64,7 +64,7 @@ def _get_default(option: str, result: ParsedReadings, context: ReadContext) -> s
 def _describe_acceptance(doubt: Doubt, context: ReadContext) -> str:
     options = [format_option("ignore_notes")] if doubt.notes else []
     if doubt.columns:
-        # A comma separates the names, and a normalized name matches too.
+        # The option splits at commas, so a label with a comma is given by its normalized name.
         names = [
             normalize_column_name(label) if "," in label or not label.isprintable() else label
             for label in doubt.columns

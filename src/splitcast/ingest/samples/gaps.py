@@ -15,7 +15,8 @@ TIMESTAMP_BITS = 38
 MAX_TIMESTAMP = (1 << TIMESTAMP_BITS) - 1
 MIN_RUN_LENGTH = 3  # one stray row between two whole intervals makes two equal gaps
 MIN_PART_S = 5  # a posted time that is no multiple of it is a clock's jitter, and starts no part
-# That missing rows alone give a coarser spacing: anywhere in a file, or at one row of a feed.
+# A spacing is coarser if missing rows alone would give it with a probability under these limits.
+# The first applies to a whole file, and the second to each row of a feed.
 MAX_FILE_CHANCE, MAX_FEED_CHANCE = 1e-3, 2e-9
 # `count` consecutive gaps of `seconds` each, the first of which begins at `start`.
 GAP_TYPE = np.dtype([(name, np.int64) for name in ("detector", "start", "seconds", "count")])
@@ -90,7 +91,7 @@ def compute_remainders(
 ) -> NDArray[np.int64]:
     """Return the seconds to the next boundary between intervals, which are 0 on the grid."""
     remainders: NDArray[np.int64] = -timestamps % interval_s
-    if is_end_time:  # the last second or minute stands for the end
+    if is_end_time:  # an end time may name the last second or minute, as in 08:14
         remainders[(remainders == 1) | ((remainders == 60) & (interval_s > 120))] = 0
     return remainders
 

@@ -59,7 +59,9 @@ def remove_brackets(label: str) -> str:
 
 @lru_cache(8)
 def parse_unit(label: str, quantity: Quantity, may_be_name: bool = False) -> StatedUnit:
-    """Brackets state a unit only if they hold nothing else. With `may_be_name`, text in them that
+    """Return the unit and the period of `quantity` that `label` states.
+
+    Brackets state a unit only if they hold nothing else. With `may_be_name`, text in them that
     hints at no unit is a name, such as "H Street".
     """
     name, remarks = (

@@ -18,7 +18,7 @@ from splitcast.region.table import (
 )
 from splitcast.schema.quantities import Quantity
 
-# No format writes both 970 and 1.240 with a decimal point.
+# If a column has both 970 and 1.240, its point may be a thousands separator.
 INTEGER_PATTERN = re.compile(r"^[1-9]\d{1,2}$", re.MULTILINE)
 PADDED_NUMBER_PATTERN = re.compile(r"^[1-9]\d{0,2}\.\d\d0$", re.MULTILINE)
 
@@ -81,7 +81,7 @@ class NumberParser:
             raise ValueError(f"{quote_text(text)} is not a number")
         if not (match := AMBIGUOUS_NUMBER_PATTERN.fullmatch(text)):
             return parse_number(text)
-        # No other quantity reaches 1000.
+        # Only a flow can reach 1000, so the mark in another quantity is a decimal mark.
         mark = self._get_decimal_mark(match[1]) if quantity == "flow" else match[1]
         if mark is None:
             raise ValueError(

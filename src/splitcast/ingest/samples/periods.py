@@ -31,7 +31,8 @@ MIN_OFF_GRID_SHARE = 0.4  # rows at half the interval have a share of 0.5
 MIN_OFF_GRID_ROW_COUNT = 2  # of a post, since one bad row rejects no other
 MIN_POST_RUN_LENGTH = 12  # consecutive equal gaps that are shorter than the interval
 MIN_COARSE_ROW_COUNT = 6  # of a detector; fewer may be corrections
-MAX_GRID_CHANCE = 0.05  # that random intervals all start at multiples of a longer period
+# A file is coarser if random intervals would all start on its grid with a lower probability.
+MAX_GRID_CHANCE = 0.05
 MAX_JITTER = 1 / 8  # of a coarser period
 OPTION = format_option("source_interval")
 
@@ -137,7 +138,7 @@ def _select_period(sample_set: SampleSet, spacing: Spacing, interval_s: int) -> 
 
 
 def _count_rows(sample_set: SampleSet, interval_s: int, step_s: int = 1) -> NDArray[np.int64]:
-    """Return [on the grid of intervals, or off it by a multiple of `step_s`; detector]."""
+    """Return [2, detector]: the rows on the grid, and those off it by a multiple of `step_s`."""
     counts = np.zeros((2, len(sample_set.context.detectors.detector_ids)), np.int64)
     for samples in _iterate_unstated(sample_set):
         remainders = compute_remainders(samples["timestamp"], interval_s, sample_set.is_end_time)

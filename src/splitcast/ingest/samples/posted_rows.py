@@ -13,8 +13,8 @@ from splitcast.ingest.samples.samples import Samples
 class PostedRows:
     """Detectors are indexes into the site's detector ids."""
 
-    # [detector, and a time in its interval; row], for the rows that state no period. The time of a
-    # row on the grid is the start of its interval.
+    # Each array is [2, row]: the detector and the time of the rows that state no period. The time
+    # lies in the row's interval, and at its start if the row is on the grid.
     unstated: list[NDArray[np.int64]] = field(default_factory=list)
     stated_detectors: list[NDArray[np.int32]] = field(default_factory=list)
 

@@ -157,7 +157,7 @@ class SampleSet:
         return self.facts.units.get(quantity) or getattr(description, f"{quantity}_unit")
 
     def round_inclusive_periods(self, periods: NDArray[np.int32]) -> NDArray[np.int32]:
-        """A range that ends with its last second or minute, such as 08:00-08:14, includes it."""
+        """Add the last second or minute to the `periods` of ranges such as 08:00-08:14."""
         is_undivided = (self.context.interval_s or HOUR_S) % np.maximum(periods, 1) != 0
         rounded = periods + (is_undivided & (periods % 5 == 4))
         for period_s in np.unique(periods[is_undivided & (periods % 300 == 240)]):
@@ -206,7 +206,7 @@ class SampleSet:
         return self.findings.reject_samples(samples, is_future, "future", message)
 
     def _apply_ranges(self, samples: Samples, periods: NDArray[np.int32]) -> None:
-        """A range states both of its ends, whatever the position of the other times."""
+        """Set the `periods` of times that are ranges. Among end times, move those to their end."""
         periods = self.round_inclusive_periods(periods) * (samples["period_s"] != REJECTED)
         is_range = periods > 0
         samples["period_s"][is_range] = np.maximum(periods, samples["period_s"])[is_range]
@@ -235,7 +235,10 @@ class SampleSet:
                 self.findings.unknown_detectors[detectors.texts[code]] = None
 
     def _resolve_skipped_hours(self) -> None:
-        """The end times 02:00 and 03:00 are one instant, so one of two such rows is a filler."""
+        """Reject the surplus row where a clock change makes the end times 02:00 and 03:00 equal.
+
+        A row with 0 is only a placeholder. Two rows with different values above 0 are rejected.
+        """
         if not self._skipped_hour_ends:
             return
         samples, self._skipped_hour_ends = np.concatenate(self._skipped_hour_ends), []

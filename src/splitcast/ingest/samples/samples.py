@@ -53,9 +53,9 @@ class InputFacts:
 
     quantities: tuple[Quantity, ...] = ()
     units: dict[Quantity, str] = field(default_factory=dict)
-    ambiguous_quantity: Quantity | None = None  # whose values may be in either of two units
+    ambiguous_quantity: Quantity | None = None  # its values may be in either of two units
     period_s: int | None = None
-    has_combined_lanes: bool = False  # by the format, which has also removed the error codes
+    has_combined_lanes: bool = False  # the format has summed the lanes and removed error codes
     has_hidden_formats: bool = False  # a worksheet's cell that shows 12% is the number 0.12
     occupancy_columns: list[int] = field(default_factory=list)  # of a table
     literal_values: set[float] = field(default_factory=set)  # spelled so as to be no error code
@@ -64,7 +64,7 @@ class InputFacts:
     read_columns: dict[str, list[str]] = field(default_factory=dict)  # labels by role
     ignored_columns: list[str] = field(default_factory=list)
     notes: list[str] = field(default_factory=list)  # the first titles and footers
-    doubt: Doubt | None = None  # which refuses the input
+    doubt: Doubt | None = None  # if it is set, the input is refused
     has_unread_columns: bool = False  # other than those that the description ignores
 
 

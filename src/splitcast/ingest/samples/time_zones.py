@@ -33,7 +33,7 @@ SEASON_PATTERN = re.compile(
     re.IGNORECASE,
 )
 LOCAL_TIME_PATTERN = re.compile(r"local( time)?", re.IGNORECASE)
-# A zone that the times do not have.
+# Matches a zone that the times do not have, as in "not UTC".
 NEGATION_PATTERN = re.compile(
     r"(?<![a-z])(not( in)?|non|(convert|shift)ed[ _]from)[ _-](utc|gmt|[a-z]+/)", re.IGNORECASE
 )
@@ -113,6 +113,7 @@ def describe_zone_error(text: str) -> str:
 
 
 def _find_city_zone(cities: str, standard_offset: timedelta) -> tzinfo:
+    """Return the zone of the first of `cities` that has `standard_offset`, or raise ValueError."""
     for city in cities.split(","):
         for key in _list_location_keys(re.sub(r" time\b.*|\W+$", "", city.strip().lower())):
             zone, year = ZoneInfo(key), datetime.now().year

@@ -64,7 +64,10 @@ def align_samples(samples: Samples, sample_set: SampleSet, interval_s: int) -> S
 
 
 def infer_occupancy_unit(sample_set: SampleSet, period_s: int) -> None:
-    """A request is never refused, since it has other readings."""
+    """Set the unit of occupancies that state none, from their values.
+
+    If it stays ambiguous, a file is refused, and a request keeps its other quantities.
+    """
     context, (low_count, count) = sample_set.context, sample_set.occupancy_counts
     is_stated = sample_set.get_unit("occupancy")
     if is_stated or not count or context.stored_units.get("occupancy", "fraction") != "fraction":

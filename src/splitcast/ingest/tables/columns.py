@@ -56,7 +56,7 @@ class Header:
             for index in self._match_names(name)
         }
         self._excluded_indexes = self.ignored_indexes.union(*self._stated.values())
-        self.labels = [cell[:MAX_LABEL_LENGTH] for cell in cells]  # for rules with a cache
+        self.labels = [cell[:MAX_LABEL_LENGTH] for cell in cells]  # shortened, as cache keys
         self._matches: dict[str, dict[int, list[int]]] = {}  # role -> pattern number -> indexes
         for index, label in enumerate(self.labels):
             for role, rank in match_roles(label):

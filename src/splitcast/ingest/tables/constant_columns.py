@@ -70,7 +70,10 @@ def find_constant_columns(
 
 
 def _is_descriptive(name: str) -> bool:
-    """ "type" and "code" need another word, since alone they may name the quantity."""
+    """Return whether the column `name` describes the location or the measurement.
+
+    "type" and "code" count only after another word, since alone they may name the quantity.
+    """
     words = re.sub("(?<=.)_(type|code)$", "", name).split("_")
     return bool(match_roles(name)) or all(
         DESCRIPTIVE_WORD_PATTERN.fullmatch(word) or UNREAD_MEASUREMENT_PATTERN.fullmatch(word)

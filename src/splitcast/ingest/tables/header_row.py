@@ -93,7 +93,7 @@ def is_other_header(cells: Sequence[str], previous: Sequence[str], context: Read
     header = Header(cells, context)
     if header.has_role(*TIME_ROLES, "detector"):
         return score_header(header) == MAX_HEADER_SCORE
-    # pandas leaves the first label empty.
+    # A wide table from pandas has no label above its time column.
     ids = [cell for cell in cells if cell]
     return not cells[0] and len(ids) > 1 and all(cell in header.known_ids for cell in ids)
 
@@ -178,7 +178,10 @@ def merge_label_row(header: Header) -> Header | None:
 def _labels_one_of_several_columns(
     header: Header, is_statement: list[bool], times: list[int]
 ) -> bool:
-    """All value columns of a wide or daily table have one unit, so such a row is a note."""
+    """Return whether a row labels only one value column of a wide or daily table.
+
+    Such a row is a note, since all value columns must have the same unit.
+    """
     daily = find_time_of_day_columns(header, header.description.quantity or "flow")
     indexes = set(daily.times if daily else id_columns.match_detector_columns(header)) - {*times}
     return len(indexes) > 1 and sum(is_statement[index] for index in indexes) == 1

@@ -43,7 +43,7 @@ class Layout:
     id_separator: str = ""
     quality_columns: dict[int, QualityColumn] = field(default_factory=dict)
     subdivision_columns: dict[int, str] = field(default_factory=dict)  # with their labels
-    # Each with the quantities whose unit it may hold.
+    # Maps each unit column to the quantities whose unit it may hold.
     unit_columns: dict[int, tuple[Quantity, ...]] = field(default_factory=dict)
     zone: tzinfo | None = None
     has_quantity_labels: bool = False  # each value column's label names the target
@@ -197,7 +197,7 @@ def _find_long_columns(layout: Layout, header: Header) -> None:
 
 
 def _find_quality_subjects(layout: Layout, header: Header) -> None:
-    """In a long table, "n2 status" is about the quantity in column n2, if any is read from it."""
+    """Apply a column such as "n2 status" to the quantity in column n2, or drop it if unread."""
     if not layout.quality_columns:
         return
     quantities = {indexes[0]: name for name, indexes in layout.value_columns.items()}
@@ -225,7 +225,7 @@ def _list_candidates(layout: Layout, header: Header, quantity: Quantity) -> Iter
 
 
 def _add_series_names(layout: Layout, header: Header, names: list[str]) -> None:
-    """Each series of a daily table is a detector, whose id ends with the name of the series."""
+    """Make each series of a daily table a detector, whose id ends with the series' name."""
     if header.known_ids and not _ends_known_id(header, tuple(set(names))):
         raise InputError(
             f"{header.source} has several series, such as {names[0]!r} and {names[-1]!r}; sum "
@@ -263,7 +263,7 @@ def _find_id_columns(layout: Layout, header: Header) -> None:
 
 
 def _find_unit(layout: Layout, header: Header, quantity: Quantity) -> None:
-    """The description takes precedence over labels."""
+    """Set the unit and period that the labels of `quantity` state, unless an option does."""
     facts, indexes = layout.facts, layout.value_columns[quantity]
     names = [header.labels[index] for index in indexes]
     if facts.is_matrix:  # only a remark that is no part of the id can be a unit

@@ -29,13 +29,13 @@ from splitcast.ingest.tables.layout import Layout
 from splitcast.region.table import MISSING_TEXTS, TIME_CELL_PATTERN
 from splitcast.schema.arrays import Booleans
 
-# Cells that need no parsing to tell that their row is no note, although they may be invalid.
+# A row whose time cells match these is no note, even if the time is invalid. That saves parsing.
 TIMESTAMP_PATTERN = re.compile(r"[-\d/.]{6,10}[ T]\d\d?:[-+\d:. ]+(?:Z|[AP]M)?|\d{9,}(?:\.\d*)?")
 DATE_PATTERN = re.compile(r"\d[-\d/._]{7,9}(?: 00:00:00)?")
 CLOCK_PATTERN = re.compile(r"\d\d?:\d\d[-+\d:. ]*(?:[AP]M)?")
 MAX_QUOTED_NOTE_COUNT = 100
 MAX_SCANNED_LENGTH = 200_000  # characters per input; each further note has every hint
-MIN_NOTE_LENGTH = 20  # charged for a shorter note, whose fixed cost dominates
+MIN_NOTE_LENGTH = 20  # a shorter note counts as this long toward MAX_SCANNED_LENGTH
 
 
 class NoteRows(NamedTuple):
@@ -89,13 +89,13 @@ class Notes:
         return found
 
     def add_unreadable_rows(self, batch: CellBatch) -> None:
-        """The rows under a header with other columns may end with a footer of the whole input."""
+        """Add the notes of a section with other columns, which may have the input's footer."""
         for cells in batch.get_rows(batch.rows.tolist()) if batch.get_rows else ():
             if not any(map(TIME_CELL_PATTERN.match, cells)):
                 self._add_note(", ".join(filter(None, cells)), is_figure=True)
 
     def add_readings(self, batch: CellBatch) -> None:
-        """Follow the rows that have a time."""
+        """Check rows that have a time for notes, and drop the constant columns that vary."""
         self._add_value_texts(batch)
         for index, column in list(self._constant_columns.items()):
             if not {column.value, ""}.issuperset(batch.columns[index].texts):
@@ -122,7 +122,7 @@ class Notes:
         facts.doubt = Doubt(options, list(notes), values) if notes or values else None
 
     def _add_value_texts(self, batch: CellBatch) -> None:
-        """A footer such as "Exported,2024-03-14 10:00,UTC" may have a time in the time column."""
+        """Add the text of notes that have a valid time, as in "Exported,2024-03-14 10:00,UTC"."""
         indexes = [index for item in self._layout.value_columns.values() for index in item]
         texts = {
             text
@@ -140,7 +140,10 @@ class Notes:
                 self._add_note(text, is_figure=True)
 
     def _add_note(self, text: str, is_figure: bool = False) -> None:
-        """A figure refuses a wide or daily table only as it would a long one."""
+        """Quote `text`, and record its hints.
+
+        `is_figure` marks a row such as a total, which refuses a table only if it has a hint.
+        """
         if text in self._quoted or not re.search(r"[\w%]", text):
             return
         self._scanned_length += max(len(text), MIN_NOTE_LENGTH)

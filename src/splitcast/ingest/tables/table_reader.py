@@ -46,7 +46,10 @@ OpenBatches = Callable[[], Generator[CellBatch, None, None]]
 def read_table(
     open_batches: OpenBatches, layout: Layout, context: ReadContext, is_point_default: bool
 ) -> SampleSet:
-    """Start again whenever a later cell proves what an earlier one needed, such as a date order."""
+    """Return the samples of a table.
+
+    Reading restarts whenever a later cell proves what an earlier one needed, such as a date order.
+    """
     evidence = Evidence(context.description)
     units = UnitColumns(context, layout.facts, evidence)
     while True:
@@ -64,7 +67,7 @@ def read_table(
 
 
 def _check_date_order(evidence: Evidence, sample_set: SampleSet, source: str) -> None:
-    """A few ambiguous dates reject only their rows."""
+    """Raise InputError if dates prove two orders, or if most are ambiguous (in a matrix, any)."""
     proofs, findings = evidence.get_proofs("date_order"), sample_set.findings
     if len(proofs) > 1:
         problem = f"{quote_text(proofs['dmy'])} is day first but {quote_text(proofs['mdy'])} is not"
@@ -117,7 +120,7 @@ class _TableReader:
             self._add_readings(batch)
 
     def _reject_notes(self, batch: CellBatch, note_rows: NoteRows) -> None:
-        """Notes reach no parser of cells, to which they might prove a unit or a decimal mark."""
+        """Count `note_rows` as rejected, without letting them prove a unit or a decimal mark."""
         notes = batch.select_rows(note_rows.indexes)
         is_malformed = np.isin(notes.rows, batch.malformed_rows)
         is_counted = np.full(len(notes.rows), not self._layout.facts.is_matrix)
@@ -166,7 +169,7 @@ class _TableReader:
             times, detectors = (
                 Column(texts, codes[is_kept]) for texts, codes in (times, detectors)
             )
-        del self._samples  # or two batches would be in memory
+        del self._samples  # otherwise this batch would stay in memory beside the next
         self.sample_set.add_samples(samples, detectors, times)
         if DAY_S in (clocks := self._get_clocks()) and len(clocks) > 1:
             self._evidence.add_proof("time_position", "end", "24:00")
@@ -197,7 +200,7 @@ class _TableReader:
         return set() if is_stated or has_both_ends or layout.column_times else parser.clock_seconds
 
     def _append_zones(self, times: Column, zones: Column) -> Column:
-        """An empty cell has the zone of the other rows, if they all have the same."""
+        """Append each row's zone to its time. An empty cell gets the zone that all others have."""
         evidence, default = self._evidence, ""
         texts = [text[:MAX_STATEMENT_LENGTH] for text in zones.texts]
         for text in texts:
@@ -225,7 +228,7 @@ class _TableReader:
         self._samples[quantity][mask] = np.nan
 
     def _reject_rows(self, mask: Booleans, message: Message, cause: str = "malformed") -> None:
-        """`mask` is [row] or [row, value column]."""
+        """Reject the samples in `mask`, which is [row] or [row, value column]."""
         mask = mask.reshape(len(mask), -1) & ~self._is_rejected
         self._is_rejected |= mask
         self._findings.add_rejections(self._samples, mask.ravel(), cause, message)
@@ -324,7 +327,7 @@ class _TableReader:
         return evidence.get_value("midnight") == "end"
 
     def _subtract_times(self, starts: Column, ends: Column) -> NDArray[np.int32]:
-        """Near a daylight-saving change, the shortest of the possible periods is the right one."""
+        """Return each row's period. Near a daylight-saving change, it is the shortest possible."""
         parse_texts = self.sample_set.time_parser.parse_texts
         start_times, end_times = (parse_texts(texts)[:2, codes] for texts, codes in (starts, ends))
         differences = (end_times[:, None] - start_times).reshape(4, -1)

@@ -46,7 +46,7 @@ class TimeColumns:
     end: int | None = None
     period: int | None = None
     period_unit_s: int = 0
-    is_period_unit_assumed: bool = False  # because the period then equals the region's interval
+    is_period_unit_assumed: bool = False  # chosen so that the period equals the interval
     zone: int | None = None
     is_start_time: bool = False  # as the label states
 
@@ -181,7 +181,7 @@ def _find_by_content(header: Header, pattern: re.Pattern[str]) -> list[int]:
 
 
 def _find_end_column(header: Header, columns: TimeColumns) -> int | None:
-    """A name such as "To" may also be a street's, so the cells must be times."""
+    """Return a column with a name such as "To", if it holds times and not streets."""
     for index, cell in enumerate(header.rows[0][: len(header.cells)] if header.rows else ()):
         is_time = ":" in cell and (
             CLOCK_CELL_PATTERN.fullmatch(cell) or TIMESTAMP_CELL_PATTERN.fullmatch(cell)
@@ -193,7 +193,7 @@ def _find_end_column(header: Header, columns: TimeColumns) -> int | None:
 
 
 def _check_serial_numbers(header: Header, columns: TimeColumns) -> None:
-    """Whole serial numbers would be a reading per day, so they count something else."""
+    """Raise InputError if the times are small integers, which as serial numbers would be days."""
     cells = {row[columns.times[0]] for row in header.rows}
     if (
         not columns.dates

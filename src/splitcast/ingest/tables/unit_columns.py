@@ -51,14 +51,14 @@ class UnitColumns:
         return mismatches
 
     def remove_percent_signs(self, texts: list[str]) -> list[str]:
-        """Occupancies such as "12.5%" state their own unit."""
+        """Return occupancies such as "12.5%" without the sign, and adopt the unit percent."""
         if "%" not in "".join(texts) or self._context.description.occupancy_unit == "fraction":
             return texts
         numbers = [text.removesuffix("%") if text[:1].isdigit() else text for text in texts]
         if numbers != texts:
             self._facts.has_hidden_formats = False
             self._adopt_unit("occupancy", StatedUnit("percent"), "%")
-            # Beside them, a bare 0.12 may be a fraction.
+            # Among percentages, a bare 0.12 may be a fraction, so it becomes an invalid number.
             pairs = zip(texts, numbers, strict=True)
             return [
                 "inf" if re.fullmatch(r"0[.,]0*[1-9]\d*", text) else item for text, item in pairs
@@ -88,7 +88,7 @@ def _select_unit(text: str, quantity: Quantity) -> str:
     durations = [
         part for part in selected if part.lower() != "hourly" and get_unit_seconds(part.lower())
     ]
-    # If each part is a whole unit, "min" is that of a duration.
+    # If the parts are separate units, "min" is the unit of a duration and no part of a rate.
     if selected != parts or any("/" in part for part in selected):
         return " ".join(part for part in selected if part not in durations)
     is_ambiguous = any(get_unit_seconds(part.lower()) != HOUR_S for part in durations)
