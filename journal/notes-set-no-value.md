@@ -63,3 +63,26 @@ CPU time on a busy machine, in three alternating runs:
 - A long table is read with the defaults if its note states a zone or unit only in words that `hints.py` lacks.
 - Other worksheets, and the keys beside `readings` in JSON, are no notes.
 - Once zone and units are stated, a constant `kesto=60` is ignored, and the spacing of the rows decides the period.
+
+## What was left of the guesses
+
+After this rule and the others of 0.7.0, `ingest/` still had 7,282 lines, so we searched it and `history/` for leftovers. The guess that many branches had become
+unreachable was wrong.
+
+**Corpus.** 19,135 parser inputs: 9,132 recorded from the ingest tests of 0.6.0 and of today, 1,206 readings of sample files under several settings, 800 generated
+tables and 7,997 random mutations of small ones. It reaches nearly every branch of `tables/` and of the rules in `samples/`. The missed ones are size limits, error
+messages, the spooling of large inputs, and the Windows names of zones, which now have a test. The tests of `history/` miss 80 of 3,325 statements of it and of the period guard,
+mostly in functions that other packages call.
+
+**The deleted title tests.** Their 1,821 inputs give 1,708 refusals today, and 113 results that equal those of 0.6.0. None stores another value.
+
+| Candidate | Decision | Result |
+|---|---|---|
+| Patterns for sentences on daylight saving | Removed | They also read `local standard time` as the region's zone, which is an hour off in summer. Of 336,840 generated zone texts, 8,099 changed, all to a refusal. |
+| `a (High Speed)` as a road type | Removed | The column may hold speeds. These are the only 3 inputs of the corpus whose result changed. |
+| Two conversions of annotations, and two of blocks to samples | Merged | 19 lines fewer |
+| One function that joins time cells, for notes and for readings | Tried and dropped | 18 lines more |
+| Windows names of zones, lists in a unit cell, ids from a pair of columns | Kept | They give right values, so a refusal would cost feeds their readings for about 20 lines each. |
+
+Without comments, docstrings and blank lines, `ingest/` went from 5,860 to 5,824 lines, and `history/` from 3,775 to 3,747. A much smaller parser would have to give up
+documented forms of input.

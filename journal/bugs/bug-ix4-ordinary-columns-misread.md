@@ -10,7 +10,7 @@ later header rejected rows.
 
 **Fix.** `Z` is a zone only alone, in brackets or after a word for time. A zone cell that is not unique is accepted if
 it equals the region's abbreviation or offset at that time. A unit cell is split by quantity. A detector's only column
-with an ambiguous remark is read if that is a road type, and otherwise refused.
+with an ambiguous remark is refused. An exception for road types such as `High Speed` was removed later.
 A line of a quoted cell is a hidden row only if it has a time. Later headers are compared by the columns that are
 read; one that renames the value column, which 0.5.0 also read as flows, rejects its rows.
 
