@@ -23,6 +23,7 @@ from splitcast.ingest.files import parse_files
 from splitcast.ingest.parser import create_site_parser
 from splitcast.ingest.samples.cells import quote_text
 from splitcast.ingest.samples.report import ParsedReadings
+from splitcast.schema.problems import join_names
 
 MAX_LISTED_NAMES = 10
 
@@ -128,6 +129,4 @@ def _format_report(result: ParsedReadings) -> str:
 
 
 def _format_names(names: list[str]) -> str:
-    listed = ", ".join(map(quote_text, names[:MAX_LISTED_NAMES]))
-    omitted_count = len(names) - MAX_LISTED_NAMES
-    return f"{listed} and {omitted_count:,} more" if omitted_count > 0 else listed
+    return join_names(list(map(quote_text, names)), MAX_LISTED_NAMES)

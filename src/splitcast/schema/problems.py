@@ -5,7 +5,7 @@ so no field may contain a reading.
 """
 
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Annotated, Literal, get_args
 
 from msgspec import Meta, Struct
@@ -48,6 +48,12 @@ class ProblemClock:
             self._starts[key] = problem.since or previous.get(key) or now
             result.append(replace(problem, since=self._starts[key] or None))
         return result
+
+
+def join_names(names: Sequence[str], max_count: int) -> str:
+    """Return the first `max_count` of `names`, followed by the number of the others."""
+    listed = ", ".join(names[:max_count])
+    return f"{listed} and {len(names) - max_count:,} more" if len(names) > max_count else listed
 
 
 def sort_problems(problems: Iterable[Problem]) -> list[Problem]:

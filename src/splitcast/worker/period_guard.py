@@ -25,7 +25,7 @@ from splitcast.ingest.samples.gaps import (
 from splitcast.ingest.samples.posted_rows import PostedRows
 from splitcast.ingest.samples.timestamps import format_timestamp
 from splitcast.schema.arrays import Integers
-from splitcast.schema.problems import Problem
+from splitcast.schema.problems import Problem, join_names
 from splitcast.schema.readings import ReadingBlock
 from splitcast.schema.time_grid import DAY_S, HOUR_S
 from splitcast.settings.annotations import Annotation, decode_annotations, encode_annotations
@@ -215,9 +215,7 @@ def list_period_problems(history: History) -> Iterator[Problem]:
     if not spans:
         return
     span, keys = spans[0], list(dict.fromkeys(key for item in spans for key in item.detectors))
-    listed = ", ".join(keys[:MAX_LISTED_DETECTORS])
-    if len(keys) > MAX_LISTED_DETECTORS:
-        listed += f" and {len(keys) - MAX_LISTED_DETECTORS:,} more"
+    listed = join_names(keys, MAX_LISTED_DETECTORS)
     until = f" until {format_timestamp(span.end.timestamp())}" if span.end else ""
     message = (
         f"forecasts do not use the readings of detectors {listed} from "

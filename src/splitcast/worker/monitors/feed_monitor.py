@@ -6,7 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from splitcast.ingest.samples.timestamps import format_timestamp
-from splitcast.schema.problems import Problem
+from splitcast.schema.problems import Problem, join_names
 from splitcast.schema.status import SiteStatus
 from splitcast.system.files import replace_file
 
@@ -91,9 +91,7 @@ def list_detector_problems(
 ) -> Iterator[Problem]:
     for flag, (code, condition) in FLAG_PROBLEMS.items():
         if detector_ids := flags.get(flag):
-            listed = ", ".join(detector_ids[:MAX_LISTED_DETECTORS])
-            if (omitted_count := len(detector_ids) - MAX_LISTED_DETECTORS) > 0:
-                listed += f" and {omitted_count:,} more"
+            listed = join_names(detector_ids, MAX_LISTED_DETECTORS)
             remedy = "check those detectors and the feed; /v1/forecast lists all in detector_flags"
             is_routine = (
                 flag in ("stuck", "stale") and len(detector_ids) < FAILED_SHARE * detector_count
