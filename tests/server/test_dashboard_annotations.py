@@ -10,7 +10,7 @@ from playwright.sync_api import expect
 from splitcast.http import responses
 from splitcast.ingest.samples.timestamps import format_timestamp
 from splitcast.settings.annotations import ANNOTATIONS_FILE
-from splitcast.settings.unknown_periods import Span, add_spans
+from splitcast.settings.unknown_periods import PeriodSpan, add_spans
 from tests.support.api import OPERATOR_TOKEN, READ_TOKEN, encode_request
 from tests.support.archive import ArchivingSite
 from tests.support.browser import open_page
@@ -232,7 +232,7 @@ def test_present_of_a_live_region_is_the_clock_of_the_site(api, url, page, monke
 
 
 def test_open_span_of_an_unknown_period_is_shown_and_can_be_restored(api, url, page):
-    content = add_spans(b"", "finer", {"b": Span(ORIGIN - 1800, None)})
+    content = add_spans(b"", "finer", {"b": PeriodSpan(ORIGIN - 1800, None)})
     (api.backend.configuration.directory / ANNOTATIONS_FILE).write_bytes(content)
     before = list_periods(api)
     page.goto(f"{url}#token={OPERATOR_TOKEN}&detector=b")

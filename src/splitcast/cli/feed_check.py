@@ -41,7 +41,7 @@ MAX_DELAY_REMEDY = (
 SPEED_UNIT_REMEDY = "set speed_unit in region.toml to the unit of the stored speeds"
 
 
-class Finding(NamedTuple):
+class FeedFinding(NamedTuple):
     is_certain: bool  # otherwise it depends on what the feed sends, which a sample would show
     subject: str
     text: str
@@ -74,7 +74,7 @@ def check_feeds(directory: Path, samples: tuple[Path, ...], **options: Any) -> N
     sys.exit(any(finding.is_certain for finding in findings))
 
 
-def _check_settings(configuration: SiteConfiguration) -> Iterator[Finding]:
+def _check_settings(configuration: SiteConfiguration) -> Iterator[FeedFinding]:
     parameters = configuration.manifest.parameters
     sources = read_saved_descriptions(configuration.directory)
     feeds = {"feeds without a source": SourceDescription()}
@@ -83,15 +83,15 @@ def _check_settings(configuration: SiteConfiguration) -> Iterator[Finding]:
         zone = description.time_zone or parameters.time_zone
         if description.max_delay is None and _has_clock_change(zone):
             text = f"{zone} has daylight saving. If a live feed sends local times, "
-            yield Finding(False, subject, text + MAX_DELAY_REMEDY)
+            yield FeedFinding(False, subject, text + MAX_DELAY_REMEDY)
     if parameters.speed_unit == UNSPECIFIED_UNIT and parameters.target != "speed":
         names = [name for name, item in sources.items() if item.speed_unit not in (None, "km/h")]
         subject = f"source {', '.join(names)}" if names else "region.toml"
         text = "speed_unit is unspecified, so speeds that are stated in mph or m/s are not stored; "
-        yield Finding(bool(names), subject, text + SPEED_UNIT_REMEDY)
+        yield FeedFinding(bool(names), subject, text + SPEED_UNIT_REMEDY)
 
 
-def _check_store(configuration: SiteConfiguration) -> Iterator[Finding]:
+def _check_store(configuration: SiteConfiguration) -> Iterator[FeedFinding]:
     """Report finer or coarser stored rows. Whether their feed states its period is unknown."""
     parameters = configuration.manifest.parameters
     if not has_store(configuration.state_directory / "readings"):
@@ -108,7 +108,7 @@ def _check_store(configuration: SiteConfiguration) -> Iterator[Finding]:
             samples = convert_block(block, [columns[key] for key in block.detector_ids])
             windows.append(samples[samples[parameters.target] >= 0])
     for period_s in sorted(periods):
-        yield Finding(
+        yield FeedFinding(
             False,
             "stored readings",
             f"a feed sends rows of {period_s} s. A post is no longer summed by its spacing: unless "
@@ -117,7 +117,7 @@ def _check_store(configuration: SiteConfiguration) -> Iterator[Finding]:
     runs = Spacing(windows, len(columns)).find_coarse_runs(parameters.interval_s, MAX_FEED_CHANCE)
     for gap_s in np.unique(runs["seconds"]).tolist():
         detector_id = list(columns)[runs["detector"][runs["seconds"] == gap_s][0]]
-        yield Finding(
+        yield FeedFinding(
             False,
             "stored readings",
             f"detectors such as {detector_id!r} have a reading only every {gap_s} s. Forecasts "
@@ -139,7 +139,7 @@ def _find_part_periods(store: ReadingStore, start: int) -> set[int]:
 
 def _check_sample(
     configuration: SiteConfiguration, description: SourceDescription, paths: Sequence[Path]
-) -> Iterator[Finding]:
+) -> Iterator[FeedFinding]:
     """Parse the last of `paths` as a post and as an import. The others are DATEX II site tables."""
     imported, posted = (_parse_sample(configuration, description, paths, x) for x in (False, True))
     texts = {"as a post": _list_losses(posted), "as an import": _list_losses(imported)}
@@ -151,7 +151,7 @@ def _check_sample(
         texts["as a post"] = []  # a workbook or a large file, which is only imported
     for text in dict.fromkeys(texts["as a post"] + texts["as an import"]):
         uses = " and ".join(use for use, lines in texts.items() if text in lines)
-        yield Finding(True, f"{paths[-1]} {uses}", text)
+        yield FeedFinding(True, f"{paths[-1]} {uses}", text)
     zone = description.time_zone or configuration.manifest.parameters.time_zone
     is_undeclared = description.max_delay is None and _has_clock_change(zone)
     if is_undeclared and isinstance(posted, ParsedReadings):
@@ -161,7 +161,7 @@ def _check_sample(
         probe = _parse_sample(replace(configuration, manifest=manifest), moved, paths, True)
         if isinstance(probe, InputError) or _list_first_times(probe) != _list_first_times(posted):
             text = f"its times are local times of {zone}; {MAX_DELAY_REMEDY}"
-            yield Finding(True, f"{paths[-1]} as a live feed", text)
+            yield FeedFinding(True, f"{paths[-1]} as a live feed", text)
 
 
 def _parse_sample(

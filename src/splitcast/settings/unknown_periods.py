@@ -20,7 +20,7 @@ NOTES: dict[Contradiction, str] = {
 }
 
 
-class Span(NamedTuple):
+class PeriodSpan(NamedTuple):
     start: int  # Unix seconds
     end: int | None  # None leaves it open, for a feed that goes on
 
@@ -29,7 +29,9 @@ def list_open_spans(annotations: Iterable[Annotation]) -> list[Annotation]:
     return [item for item in annotations if item.kind == "unknown_period" and item.end is None]
 
 
-def add_spans(content: bytes, contradiction: Contradiction, spans: Mapping[str, Span]) -> bytes:
+def add_spans(
+    content: bytes, contradiction: Contradiction, spans: Mapping[str, PeriodSpan]
+) -> bytes:
     """Return `content` with `spans`, for the detectors that have no open one."""
     annotations = list(decode_annotations(content))
     open_ids = {key for item in list_open_spans(annotations) for key in item.detectors}

@@ -29,7 +29,13 @@ from splitcast.schema.problems import Problem, join_names
 from splitcast.schema.readings import ReadingBlock
 from splitcast.schema.time_grid import DAY_S, HOUR_S
 from splitcast.settings.annotations import Annotation, decode_annotations, encode_annotations
-from splitcast.settings.unknown_periods import NOTES, Span, add_spans, end_spans, list_open_spans
+from splitcast.settings.unknown_periods import (
+    NOTES,
+    PeriodSpan,
+    add_spans,
+    end_spans,
+    list_open_spans,
+)
 
 RECENT_ROW_COUNT, MIN_OFF_GRID_ROW_COUNT = 20, 8  # per detector, for a finer feed
 SEARCH_ROW_COUNT = 512  # intervals in which a coarser spacing must show
@@ -103,7 +109,7 @@ class PeriodGuard:
 
     def _find_finer_spans(
         self, history: History, detectors: Integers, times: Integers
-    ) -> dict[str, Span]:
+    ) -> dict[str, PeriodSpan]:
         """Return the detectors with many recent rows off the grid, in intervals with a reading."""
         interval_s = history.grid.interval_s
         is_tracked = (times % interval_s > 0) | (self._recent_times[detectors, -1] > 0)
@@ -133,7 +139,7 @@ class PeriodGuard:
 
     def _find_coarser_spans(
         self, history: History, detectors: Integers, times: Integers
-    ) -> dict[str, Span]:
+    ) -> dict[str, PeriodSpan]:
         """Return the detectors whose oldest new row continues a coarser spacing of their readings.
 
         The history has the posts to all replicas, so a feed behind a load balancer shows no gaps.
@@ -236,13 +242,13 @@ def list_period_problems(history: History) -> Iterator[Problem]:
     yield Problem("wrong_period", "warning", message, remedy)
 
 
-def _create_span(history: History, column: int, first_row: int, last_row: int) -> Span:
+def _create_span(history: History, column: int, first_row: int, last_row: int) -> PeriodSpan:
     """Return an open span, or for a backfill one that ends at the detector's next reading."""
     interval_s = history.grid.interval_s
     rows = range(last_row + 1, max(last_row, (history.latest_timestamp or 0) // interval_s) + 1)
     later_times = (rows.start + np.flatnonzero(history.find_readings(rows, column))) * interval_s
     is_backfill = len(later_times) and later_times[-1] > last_row * interval_s + HOUR_S
-    return Span(first_row * interval_s, int(later_times[0]) if is_backfill else None)
+    return PeriodSpan(first_row * interval_s, int(later_times[0]) if is_backfill else None)
 
 
 def _has_adjacent_end(times: Integers, interval_s: int) -> bool:
