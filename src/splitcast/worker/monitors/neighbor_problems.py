@@ -7,7 +7,7 @@ from splitcast.schema.problems import Problem, Severity
 from splitcast.schema.status import SiteStatus
 
 
-class Cause(NamedTuple):
+class NeighborCause(NamedTuple):
     severity: Severity
     condition: str
     remedy: str
@@ -15,65 +15,67 @@ class Cause(NamedTuple):
 
 # By connection state or neighbor state. Neighbors stop and start routinely, so that is "info".
 CAUSES = {
-    "unreachable": Cause(
+    "unreachable": NeighborCause(
         "info",
         "is unreachable",
         "check that it is running, its advertised address, and the firewalls",
     ),
-    "not_approved": Cause(
+    "not_approved": NeighborCause(
         "info",
         "is blocked or not approved",
         "approve it with `splitcast site join`, or use `site unblock`",
     ),
-    "certificate_rejected": Cause(
+    "certificate_rejected": NeighborCause(
         "warning",
         "and this site do not accept each other's certificates",
         "both sites must join the same manifest and approve each other",
     ),
-    "manifest_mismatch": Cause(
+    "manifest_mismatch": NeighborCause(
         "warning",
         "has other region parameters",
         "both sites must join the same manifest",
     ),
-    "version_mismatch": Cause(
+    "version_mismatch": NeighborCause(
         "warning",
         "runs a release with another wire format",
         "upgrade the older site; until then both serve without this edge",
     ),
-    "outdated_epoch": Cause(
+    "outdated_epoch": NeighborCause(
         "warning",
         "or this site is a replica that was replaced as trainer",
         "stop the replica that was replaced, or recover the site with a higher epoch",
     ),
-    "duplicate_identity": Cause(
+    "duplicate_identity": NeighborCause(
         "warning",
         "or this site runs twice",
         "two processes use one site's key; stop the copy",
     ),
-    "layout_mismatch": Cause(
+    "layout_mismatch": NeighborCause(
         "warning",
         "is not used, because it has other detectors or links for the two sites, "
         "or another `[model] group_size`",
         "both sites must join the same manifest, and set the same `group_size`",
     ),
-    "wall_clock_skew": Cause(
+    "wall_clock_skew": NeighborCause(
         "warning",
         "has a wall clock that differs from the local one by {skew_s} s, more than one interval",
         "enable NTP on both hosts",
     ),
-    "clock_ignored": Cause(
+    "clock_ignored": NeighborCause(
         "warning",
         "has a region clock that is fast, erratic or out of range",
         "ask its operator to check the host's clock and to restart the site",
     ),
-    "silent": Cause("info", "has sent nothing yet", "wait a few seconds"),
-    "recovering": Cause("info", "is connected but not serving yet", "wait, or ask its operator"),
-    "flapping": Cause(
+    "silent": NeighborCause("info", "has sent nothing yet", "wait a few seconds"),
+    "recovering": NeighborCause(
+        "info", "is connected but not serving yet", "wait, or ask its operator"
+    ),
+    "flapping": NeighborCause(
         "info",
         "is not used until its embeddings arrive steadily",
         "give this site more CPU time, or ask its operator: it or its link is slow",
     ),
-    "stale": Cause(
+    "stale": NeighborCause(
         "info",
         "sends no fresh embedding",
         "ask its operator: it is paused, overloaded or unable to save steps, or the link is slow; "
