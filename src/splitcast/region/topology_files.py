@@ -56,7 +56,7 @@ logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
-class DetectorList:
+class DetectorTable:
     site_detectors: dict[str, tuple[str, ...]]
     coordinates: Coordinates
     details: dict[str, DetectorDetails]
@@ -93,7 +93,7 @@ class _Row:
         return number
 
 
-def read_detectors(path: Path, default_site_id: str | None = None) -> DetectorList:
+def read_detectors(path: Path, default_site_id: str | None = None) -> DetectorTable:
     """Read detectors.csv. `default_site_id` makes its site_id column optional."""
     owners: dict[str, str] = {}
     spellings: dict[str, str] = {}
@@ -129,7 +129,7 @@ def read_detectors(path: Path, default_site_id: str | None = None) -> DetectorLi
     for detector_id, site_id in owners.items():
         site_detectors[site_id].append(detector_id)
     sorted_detectors = {site_id: tuple(ids) for site_id, ids in sorted(site_detectors.items())}
-    return DetectorList(sorted_detectors, coordinates, details)
+    return DetectorTable(sorted_detectors, coordinates, details)
 
 
 def read_links(path: Path, detector_ids: Container[str]) -> tuple[Link, ...]:
