@@ -1,16 +1,15 @@
 """A replica applies the entries that release 0.6.0 logged. create_log_fixture.py wrote them."""
 
 import json
+import shutil
 from contextlib import ExitStack, closing
 
 import pytest
 from msgspec import msgpack
 
-from splitcast.storage.readings.changes import ChangePlanner, run_operations
-from splitcast.storage.readings.chunks import create_chunk
-from splitcast.storage.readings.layers import Layer
-from splitcast.storage.readings.operations import decode_operation
-from splitcast.storage.readings.store import ReadingStore
+from splitcast.storage.common.checksums import add_checksum, verify_checksum
+from splitcast.storage.common.environment import Environment
+from splitcast.storage.replica_log.store import HEADER_KEY, MAP_SIZE, read_log
 from tests.compatibility.support import extract_fixture, move_replica
 from tests.support.cluster import (
     get_json,
@@ -20,18 +19,50 @@ from tests.support.cluster import (
     start_command,
     wait_until,
 )
-from tests.support.readings import START, create_block, get_cells
-from tests.support.replicas import export_readings
+from tests.support.replicas import export_readings, get_status
 
 
 def list_changes(changes):
     return [(change["change_id"], change["is_undone"]) for change in changes]
 
 
-def test_lagging_replica_gets_the_same_readings_changes_and_tokens(tmp_path):
-    expected, port = extract_fixture("0.6.0-log", tmp_path), reserve_ports(10)
+def has_current_stores(replica):
+    return run_command("site", "changes", replica.directory, check=False).returncode == 0
+
+
+def extract_replicas(directory):
+    expected, port = extract_fixture("0.6.0-log", directory), reserve_ports(10)
+    token = expected["tokens"]["kept"]
+    return expected, [move_replica(directory / name, port, token) for name in ("r1", "r2", "r3")]
+
+
+def copy_readings(source_directory, directory):
+    shutil.rmtree(directory / "state/readings", ignore_errors=True)
+    shutil.copytree(source_directory / "state/readings", directory / "state/readings")
+
+
+def revert_stores(replica, lagging):
+    """Make `replica` one that has logged all entries, and applied only those of `lagging`."""
+    copy_readings(lagging.directory, replica.directory)
+    mark = read_log(lagging.directory / "state").mark
+    log_directory = replica.directory / "state/replication"
+    with (
+        closing(Environment(log_directory, MAP_SIZE)) as environment,
+        environment.begin_write() as transaction,
+    ):
+        header = msgpack.decode(verify_checksum(transaction.get(HEADER_KEY), log_directory))
+        transaction.put(HEADER_KEY, add_checksum(msgpack.encode(header | {"mark": mark})))
+
+
+@pytest.mark.parametrize("is_trainer_lagging", [False, True])
+def test_lagging_replica_gets_the_same_readings_changes_and_tokens(tmp_path, is_trainer_lagging):
+    expected, replicas = extract_replicas(tmp_path)
     tokens = expected["tokens"]
-    replicas = [move_replica(tmp_path / name, port, tokens["kept"]) for name in ("r1", "r2", "r3")]
+    if is_trainer_lagging:  # r3 has the only current store, but its short log loses the election
+        copy_readings(replicas[0].directory, tmp_path / "current")
+        for replica in replicas[:2]:
+            revert_stores(replica, replicas[2])
+        copy_readings(tmp_path / "current", replicas[2].directory)
     with ExitStack() as stack:
         for replica in replicas:
             stack.enter_context(start_command("site", "run", replica.directory))
@@ -42,6 +73,7 @@ def test_lagging_replica_gets_the_same_readings_changes_and_tokens(tmp_path):
         for replica in replicas:
             wait_until(lambda each=replica: is_resumed(each))
             assert send_request(replica, "/v1/forecast", token=tokens["revoked"]).status == 401
+            wait_until(lambda each=replica: has_current_stores(each))
             assert export_readings(replica) == expected["export"]
             listing = json.loads(run_command("site", "changes", replica.directory, "--json").stdout)
             assert list_changes(listing["changes"]) == list_changes(expected["changes"])
@@ -54,20 +86,24 @@ def test_lagging_replica_gets_the_same_readings_changes_and_tokens(tmp_path):
     assert status["update_count"] >= expected["status"]["update_count"]
 
 
-@pytest.mark.parametrize(
-    "fields",
-    [
-        {"type": "MergeRecords", "stamp": 1, "history_id": 1, "sessions": [], "changes": []},
-        {"type": "RestoreValues", "change_id": "0123abcd", "description": "backup.zip"},
-    ],
-)
-def test_unapplied_restore_only_fills_gaps(tmp_path, fields):
-    with closing(ReadingStore(tmp_path, 60)) as store:
-        store.write_block(create_block([0, 1], flow=1), imported=False)
-        deletion = ChangePlanner(store, 1).plan_deletion(START + 60, START + 120, None)
-        run_operations(store.apply_operation, deletion)
-        saved_layers = [Layer("", create_chunk(create_block([0, 1, 2], flow=9)))]
-        layers = {START // store.chunk_span_s: msgpack.encode(saved_layers)}
-        entry = msgpack.encode(fields | {"time": START, "layers": layers})
-        store.apply_operation(decode_operation(entry))
-        assert get_cells(*store.read_blocks()) == {(0, "a"): 1, (2, "a"): 9}
+def test_undo_that_no_replica_has_applied_stops_the_stores_until_a_recovery(tmp_path):
+    expected, replicas = extract_replicas(tmp_path)
+    first = replicas[0]
+    for replica in replicas[:2]:
+        revert_stores(replica, replicas[2])
+    with ExitStack() as stack:
+        for replica in replicas:
+            stack.enter_context(start_command("site", "run", replica.directory))
+        wait_until(lambda: "--accept-loss" in str(get_status(first)))
+        assert run_command("site", "export", first.directory, check=False).returncode
+    refused = run_command("replica", "recover", first.directory, "--yes", check=False)
+    assert refused.returncode and "--accept-loss" in refused.stderr
+    run_command("replica", "recover", first.directory, "--yes", "--accept-loss")
+    with start_command("site", "run", first.directory):
+        wait_until(lambda: has_current_stores(first))
+        listing = json.loads(run_command("site", "changes", first.directory, "--json").stdout)
+        exported = export_readings(first)
+    # Every post is stored, and no change is listed as undone while some of its values remain.
+    assert listing["changes"] and not any(each["is_undone"] for each in listing["changes"])
+    assert exported.splitlines()[-1] == expected["export"].splitlines()[-1]
+    assert ",a0,77," in exported and ",a0,77," not in expected["export"]

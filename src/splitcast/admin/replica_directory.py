@@ -170,7 +170,8 @@ def recover_replica(directory: Path, settings: ReplicaSettings, accept_loss: boo
             replace_file(state_directory / LOSS_FILE, json.encode(loss))
         first_index = (log.mark if log.mark and is_current else log.base).index + 1
         job = ApplyEntries(first_index, log.list_entries(first_index, log.last_index), True)
-        mark = StoreAccess(checkpoints, readings).run_job(job).mark
+        access = StoreAccess(checkpoints, readings, skips_earlier_operations=accept_loss)
+        mark = access.run_job(job).mark
         assert mark
         mark = replace(mark, index=max(log.last_index, readings.get_applied_index()))
         values = log.find_configuration(log.last_index).get_values() or read_cached_values(

@@ -36,6 +36,7 @@ from splitcast.settings.site_configuration import (
     read_settings,
     write_listen_settings,
 )
+from splitcast.storage.readings.operations import decode_operation, encode_operation
 from splitcast.storage.replica_log.store import ReplicaLogStore
 from splitcast.system.files import PRIVATE_MODE, replace_file
 
@@ -121,7 +122,9 @@ def finish_queued_edits(directory: Path, committed: Values) -> None:
 def take_queued_commands(state_directory: Path) -> Iterator[ChangeReadings]:
     """Yield the queued commands in order, and delete each when the next is requested."""
     for path in sorted((state_directory / QUEUE_DIRECTORY).glob("[0-9]*")):
-        yield msgpack.decode(path.read_bytes(), type=ChangeReadings)
+        command = msgpack.decode(path.read_bytes(), type=ChangeReadings)
+        # No earlier release has applied the operation, so it is logged as one of this release.
+        yield replace(command, operation=encode_operation(decode_operation(command.operation)))
         path.unlink()
 
 

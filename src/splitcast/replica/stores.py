@@ -37,6 +37,7 @@ from splitcast.settings.site_configuration import STATE_DIRECTORY, read_settings
 from splitcast.storage.common.checksums import add_checksum, verify_checksum
 from splitcast.storage.common.environment import DATA_FILE
 from splitcast.storage.readings.loss_report import LOSS_FILE
+from splitcast.storage.readings.migration import needs_earlier_release
 from splitcast.storage.readings.operations import decode_operation
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.storage.steps.checkpoints import AUDIT_RECORD_LIMIT, CheckpointStore
@@ -63,13 +64,21 @@ class _SnapshotHeader(Struct, frozen=True):
 
 
 class StoreAccess:
+    """Applies the log's entries to a replica's stores, and creates and installs their snapshots.
+
+    A job fails at an operation that only an earlier release can apply, so that the replica gets the
+    stores of one that has applied it. With `skips_earlier_operations`, that operation is omitted.
+    """
+
     def __init__(
         self,
         checkpoints: CheckpointStore,
         readings: ReadingStore,
         on_changed: Callable[[], object] = lambda: None,
         on_replaced: Callable[[], object] = lambda: None,
+        skips_earlier_operations: bool = False,
     ) -> None:
+        self._skips_earlier_operations = skips_earlier_operations
         self._checkpoints = checkpoints
         self._readings = readings
         self._state_directory = checkpoints.directory.parent
@@ -134,7 +143,10 @@ class StoreAccess:
                     self._audit_records[index] = record
                     self._unflushed_step = entry.step or self._unflushed_step
                 case ChangeReadings(command_id, data) if index > self._readings.get_applied_index():
-                    results.setdefault(command_id, _apply_operation(self._readings, data, index))
+                    result = _apply_operation(
+                        self._readings, data, index, self._skips_earlier_operations
+                    )
+                    results.setdefault(command_id, result)
                     self._on_changed()
                 case RecordLoss(command_id, content):
                     self._write_state_file(LOSS_FILE, content)
@@ -168,7 +180,7 @@ class StoreAccess:
                     command = COMMAND_DECODER.decode(entry.command) if entry.command else None
                     if isinstance(command, ChangeReadings) and index > copy.get_applied_index():
                         with suppress(CorruptStoreError):
-                            _apply_operation(copy, command.operation, index)
+                            _apply_operation(copy, command.operation, index, skips_earlier=True)
                 copy.environment.sync_data()
             write_files(directory, job.values, settings)
             for path in directory.iterdir():
@@ -207,9 +219,18 @@ class StoreAccess:
             copy.verify_content()
 
 
-def _apply_operation(readings: ReadingStore, data: bytes, index: int) -> bytes:
+def _apply_operation(readings: ReadingStore, data: bytes, index: int, skips_earlier: bool) -> bytes:
     """A failure that the disk has not caused occurs on every replica, and so is the result."""
     try:
+        if needs_earlier_release(data):
+            if skips_earlier:
+                return b""
+            raise StorageError(
+                f"log entry {index} is an undo, redo or restore that only an earlier release can "
+                "apply; start all replicas, so that this one gets the stores of one that has "
+                "applied it. If none has, stop them, run `replica recover --accept-loss` on one, "
+                "and repeat that command"
+            )
         return msgpack.encode(readings.apply_operation(decode_operation(data), index))
     except (StorageError, StoreRemovedError, OSError, MemoryError):
         raise

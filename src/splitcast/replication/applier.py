@@ -157,13 +157,17 @@ class Applier:
         self._retry_time = now + RETRY_DELAY_S
 
     def _compare_legacy_index(self) -> None:
-        """Stores that were upgraded at different entries differ, so the leader's replace others."""
+        """Stores that were upgraded at different entries differ, so the leader's replace others.
+
+        They count only once they have every entry of its predecessors, since a follower's may be
+        the only ones with an operation that this release cannot apply.
+        """
         leader, follower = self._node.leader, self._node.follower
         is_different = follower and follower.legacy_index not in (None, self._legacy_index)
         if self._suspended_index is not None and not is_different:  # that leader is gone
             self.applied_index, self._suspended_index = self._suspended_index, None
         if leader:
-            is_valid = self.applied_index is not None and not self.is_corrupt
+            is_valid = self.has_applied(leader.first_index) and not self.is_corrupt
             leader.legacy_index = self._legacy_index if is_valid else None
         elif is_different and self.applied_index is not None and not self._job:
             self.applied_index, self._suspended_index = None, self.applied_index

@@ -104,8 +104,8 @@ class Leader:
         self._inherited_step = inherited_step
         self._heartbeat_time = self._confirmation_time = -math.inf
         self._awaited_indexes: deque[int] = deque()  # their proposers wait for the commit
-        self._first_index = self.append_entry(Entry(self.epoch, change=first_change))
-        self.read_index = self._first_index  # see `Append`
+        self.first_index = self.append_entry(Entry(self.epoch, change=first_change))
+        self.read_index = self.first_index  # see `Append`
         self._proposal_numbers: dict[int, int] = {}  # by incarnation; see `Append`
         self._proposal_times: dict[int, float] = {}
         self._write_test = 0, -math.inf  # the index of an empty entry, and when it was appended
@@ -115,7 +115,7 @@ class Leader:
     @property
     def has_committed(self) -> bool:
         """Whether the whole log of earlier epochs is committed."""
-        return self._log.commit_index >= self._first_index
+        return self._log.commit_index >= self.first_index
 
     @property
     def is_ready(self) -> bool:
@@ -207,7 +207,7 @@ class Leader:
 
     def _change_group(self, group: Group) -> None:
         """Ignored unless the previous change is committed. At most one voter may differ."""
-        if self._log.commit_index >= max(self._first_index, self._log.group_index):
+        if self._log.commit_index >= max(self.first_index, self._log.group_index):
             admissions = {name: self._log.get_admission(name) for name in group.list_voters()}
             self.append_entry(Entry(self.epoch, group=replace(group, admissions=admissions)))
 
@@ -310,7 +310,7 @@ class Leader:
             return
         # The replaced group must hold a change too, or its old disks could elect a second leader.
         index = min(map(self._get_durable_index, (log.group, log.committed_group)))
-        if index >= self._first_index and index > log.commit_index:
+        if index >= self.first_index and index > log.commit_index:
             log.commit_entries(index)
 
     def _get_durable_index(self, group: Group) -> int:

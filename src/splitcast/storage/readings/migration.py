@@ -1,13 +1,14 @@
 """Reads the chunks of the formats 1 and 2, which have no stamps. The next write converts each.
 
 A stamp is derived from the chunk's version and the layer's position. It is below every stamp of
-the later formats. Format 4 reads the records of format 3 unchanged.
+the later formats. Format 4 reads the records of format 3 unchanged, but cannot apply every
+operation that was logged for it.
 """
 
 from collections.abc import Callable, Iterable, Iterator
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from splitcast.storage.readings.chunks import TOMBSTONE, Chunk, find_readings
@@ -30,6 +31,29 @@ RECOVERY_DESCRIPTIONS = ("readings of the replaced store", "readings that a roll
 class LegacyParts(Struct, array_like=True):
     updated_at: float
     content: Chunk
+
+
+class _LoggedOperation(Struct):
+    """The fields that tell which release has encoded an operation."""
+
+    type: str
+    stamp: int | None = None
+    other_ids: tuple[str, ...] | None = None
+
+
+def needs_earlier_release(data: bytes) -> bool:
+    """Return whether the encoded operation is an undo, redo or restore of a release before 0.7.0.
+
+    Its effect depends on rules that this release lacks, such as which posts share a change.
+    """
+    match msgpack.decode(data, type=_LoggedOperation):
+        case _LoggedOperation(type="RestoreValues" | "ShiftStamps"):
+            return True
+        case _LoggedOperation(type="MergeRecords", stamp=int()):
+            return True
+        case _LoggedOperation(type="RevertChange", other_ids=None):
+            return True
+    return False
 
 
 def convert_chunk(chunk: Chunk) -> Chunk:

@@ -187,20 +187,9 @@ class MergeRecords(_Operation, frozen=True, kw_only=True, tag="MergeRecords"):
     screening: bytes | None = None  # the site reloads its history, with this snapshot if not empty
     screening_part: bytes = b""  # of a snapshot that exceeds one operation; `screening` is its last
     screening_index: int = 0  # the number of earlier parts
-    layers: dict[int, bytes] = {}  # as in RestoreValues
-
-
-class RestoreValues(_Operation, frozen=True, kw_only=True, tag="RestoreValues"):
-    """Only in the log of release 0.6.0. It fills gaps and changes no stored value."""
-
-    layers: dict[int, bytes]  # a backup's encoded list of Layer, by chunk index
 
 
 class JoinRepetition(_Operation, frozen=True, kw_only=True, tag="JoinRepetition"):
-    """Only in the log of release 0.6.0. It has no effect."""
-
-
-class ShiftStamps(_Operation, frozen=True, kw_only=True, tag="ShiftStamps"):
     """Only in the log of release 0.6.0. It has no effect."""
 
 
@@ -213,9 +202,7 @@ Operation = (
     | FinalizeChange
     | ExpireReadings
     | MergeRecords
-    | RestoreValues
     | JoinRepetition
-    | ShiftStamps
 )
 
 

@@ -3,19 +3,11 @@
 from itertools import count
 
 import xxhash
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from splitcast.storage.readings.chunk_write import ChunkWrite, split_into_layers
 from splitcast.storage.readings.chunks import Chunk, count_differences, create_tombstones
-from splitcast.storage.readings.layers import (
-    BARRIERS,
-    Layer,
-    can_expire,
-    compute_readings,
-    mark_layers,
-    rename_layers,
-)
+from splitcast.storage.readings.layers import BARRIERS, Layer, can_expire, mark_layers
 from splitcast.storage.readings.operations import (
     Change,
     DeleteReadings,
@@ -28,10 +20,8 @@ from splitcast.storage.readings.operations import (
     Operation,
     OperationResult,
     RequestRecord,
-    RestoreValues,
     RevertChange,
     RevertRepetitions,
-    ShiftStamps,
     StoreReadings,
 )
 from splitcast.storage.readings.records import (
@@ -78,13 +68,10 @@ class StateMachine:
                 result = self._finalize_change(operation)
             case ExpireReadings():
                 result = self._expire_readings(operation)
-            case MergeRecords() | RestoreValues():
-                result = self._restore_gaps(operation)
-            case JoinRepetition() | ShiftStamps():
+            case MergeRecords():
+                result = self._end_restore(operation)
+            case JoinRepetition():
                 return OperationResult()
-        if isinstance(operation, MergeRecords) and operation.screening is not None:
-            self._metadata.version += 1
-            self._metadata.rewrite_version = self._metadata.version
         if isinstance(operation, ImportReadings | DeleteReadings):
             change = self._records.read_change(operation.change_id)
             if change and change.is_unfinished == operation.is_last:
@@ -250,18 +237,11 @@ class StateMachine:
                 self._records.delete_chunk(index, chunk)
         return OperationResult()
 
-    def _restore_gaps(self, operation: MergeRecords | RestoreValues) -> OperationResult:
-        """Add the readings of a backup to the cells that were never written."""
-        stamp, writes = self._metadata.stamp, []
-        for index, data in operation.layers.items():
-            write = ChunkWrite(self._records, index, operation.aliases)
-            saved_layers = rename_layers(msgpack.decode(data, type=list[Layer]), operation.aliases)
-            if saved := compute_readings(saved_layers, self._interval_s):
-                layers = [*write.layers, *([Layer("", write.previous)] if write.previous else [])]
-                if gaps := remove_written_cells([Layer("", set_stamp(saved, stamp))], layers, 0):
-                    write.set_new_layers(gaps, stamp)
-                    writes.append(write)
-        return self._commit_writes(writes, None, _count_writes(writes), operation.time)
+    def _end_restore(self, operation: MergeRecords) -> OperationResult:
+        if operation.screening is not None:  # a new rewrite_version reloads the site's history
+            self._metadata.version += 1
+            self._metadata.rewrite_version = self._metadata.version
+        return OperationResult()
 
     def _split_operation(
         self, operation: StoreReadings | ImportReadings, stamp: int
@@ -314,7 +294,7 @@ class StateMachine:
                 return change
         if not (is_listed or (operation.is_split and (result.added or operation.parts))):
             return None
-        # A revision holds one operation. A logged undo refers to the id that release 0.6.0 chose.
+        # A revision holds one operation. Release 0.6.0 may have sent its own id to the client.
         if operation.is_split or is_legacy:
             change_id = self._create_change_id(now)
         else:
