@@ -79,7 +79,7 @@ async def start_replica(directory, stack):
         configuration=configuration,
         replica=replica,
         role=role,
-        writer=ReplicatedCommandWriter(channel),
+        writer=ReplicatedCommandWriter(channel, readings),
         channel=channel,
         readings=readings,
         waited=waited,

@@ -54,6 +54,7 @@ class ReadingEditor:
         self._directory = configuration.directory
 
     def writer(self, operation: Operation) -> OperationResult:
+        self.store.require_capacity(operation)
         self._require_same_aliases()
         result = self._writer(operation)
         self._require_same_aliases()

@@ -11,16 +11,18 @@ from splitcast.replica.commands import build_readings_command, decode_result
 from splitcast.replica.migration import take_queued_commands
 from splitcast.replica.replica import Replica
 from splitcast.storage.readings.operations import Operation, OperationResult
+from splitcast.storage.readings.store import ReadingStore
 from splitcast.worker.command_writer import CommandWriter
 
 RETRY_DELAY_S = 0.2
 
 
 class ReplicatedCommandWriter(CommandWriter):
-    def __init__(self, channel: Channel) -> None:
-        self._channel = channel
+    def __init__(self, channel: Channel, readings: ReadingStore) -> None:
+        self._channel, self._readings = channel, readings
 
     def apply_operation(self, operation: Operation, job_id: int = 0) -> OperationResult:
+        self._readings.require_capacity(operation)
         command = build_readings_command(operation)
         return decode_result(self._channel.call_method(Replica.commit_command, command, job_id))
 

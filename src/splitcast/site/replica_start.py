@@ -77,7 +77,7 @@ def start_worker_replica(parts: WorkerParts) -> tuple[StepRole, CommandWriter]:
     )
     channel.add_target(access)
     channel.call_method(ReplicaStarter.start_replica, access.build_mark())
-    writer = ReplicatedCommandWriter(channel)
+    writer = ReplicatedCommandWriter(channel, parts.readings)
     commit_queued = partial(writer.commit_queued_commands, checkpoints.directory.parent)
     start_thread(lambda _: os._exit(1), "migration", commit_queued)
     return role, writer

@@ -35,6 +35,7 @@ class LocalCommandWriter:
         self._version_marker = open_version_marker(directory)
 
     def apply_operation(self, operation: Operation, job_id: int = 0) -> OperationResult:
+        self._readings.require_capacity(operation)
         result = self._readings.apply_operation(operation)
         self._version_marker.write_id(self._readings.written_version)
         return result

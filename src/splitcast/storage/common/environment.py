@@ -104,6 +104,12 @@ class Environment:
             self.check_data_path()
             return self._get_handle().info()["last_txnid"]
 
+    def count_used_bytes(self) -> int:
+        """Return the size of the pages with records. The file also has free pages."""
+        with self._read_lock, _translate_errors(self.directory):
+            stat = self._get_handle().stat()
+        return stat["psize"] * (stat["branch_pages"] + stat["leaf_pages"] + stat["overflow_pages"])
+
     def begin_read(self) -> AbstractContextManager[lmdb.Transaction]:
         return self._begin_exclusive() if self._exclusive_reads else self._begin_snapshot()
 

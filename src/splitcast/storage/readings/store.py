@@ -21,6 +21,7 @@ from splitcast.storage.readings.chunks import (
 from splitcast.storage.readings.layers import has_imported_content
 from splitcast.storage.readings.operations import (
     Change,
+    ImportReadings,
     MergeRecords,
     Operation,
     OperationResult,
@@ -39,6 +40,7 @@ from splitcast.storage.readings.state_machine import StateMachine
 from splitcast.system.files import PRIVATE_MODE, replace_file
 
 MAP_SIZE = 64 << 30
+MAX_USED_SHARE = 7 / 8  # of MAP_SIZE; the rest is for retention, undos and fragmentation
 MAX_CHUNKS_PER_TRANSACTION = 45  # one day of 1-minute readings
 MAX_READINGS_PER_TRANSACTION = 350_000  # 4.2 MB with three quantities
 MAX_MAPPED_CHUNK_COUNT = 16
@@ -121,6 +123,19 @@ class ReadingStore:
                     earlier_path.unlink()
         except OSError as error:
             raise StorageError(f"cannot write {path}: {error}") from error
+
+    def require_capacity(self, operation: Operation) -> None:
+        """Refuse new readings while the store is full. Call it before `operation` is logged.
+
+        A logged operation that does not fit would block all later ones, including retention.
+        """
+        max_bytes = MAX_USED_SHARE * MAP_SIZE
+        is_addition = isinstance(operation, StoreReadings | ImportReadings)
+        if is_addition and self.environment.count_used_bytes() > max_bytes:
+            raise StorageError(
+                f"store {self._directory} is full, with {max_bytes / (1 << 30):.0f} GiB of "
+                "records; lower retention_days"
+            )
 
     def preview_operation(self, operation: Operation) -> OperationResult:
         """Return the counts that `apply_operation` would return now, and change nothing."""
