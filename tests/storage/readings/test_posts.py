@@ -4,6 +4,7 @@ import time
 from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 
 from splitcast.schema.readings import ReadingParts
 from splitcast.storage.readings import posts
@@ -190,3 +191,28 @@ def test_resumed_post_precedes_the_writes_since_its_first_attempt(tmp_path, monk
         if ends_with_part.get(2) and after.get((2, "a")) == before.get((2, "a")):
             after.pop((2, "a"), None), expected.pop((2, "a"), None)
         assert after == expected
+
+
+def test_value_under_a_delayed_post_that_equals_a_later_one_can_be_brought_back(tmp_path):
+    with closing(ReadingStore(tmp_path, 60)) as store:
+        writer = PostWriter(store.apply_operation, 60)
+        for flow, arrival_time in ((10, 0), (22, 2), (22, 1)):
+            contents = list(posts.split_contents([create_block([0], flow=flow)], 60))
+            writer.store_post(contents, None, arrival_time)
+        planner, changes = ChangePlanner(store, 1), store.list_changes()
+        run_operations(store.apply_operation, planner.plan_reversal(changes, True))
+        run_operations(store.apply_operation, planner.plan_repetition_reversal(changes))
+        assert get_cells(*store.read_blocks()) == {(0, "a"): 10}
+
+
+def test_large_post_of_parts_that_an_earlier_release_accepted_can_be_repeated(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(posts, "MAX_OPERATION_ROW_COUNT", 2)
+    parts = ReadingParts(30, create_flows({(START + x, "a"): 1 for x in range(0, 120, 30)}))
+    contents, key = list(posts.split_contents([parts], 60)), posts.RequestKey("key")
+    with closing(ReadingStore(tmp_path, 60)) as store:
+        for operation in posts.plan_request(contents, key):
+            store.apply_operation(replace(operation, rows_digest="", position=0, legacy_position=0))
+        assert PostWriter(store.apply_operation, 60).store_post(contents, key, 0).added == 2
+        assert get_cells(*store.read_blocks()) == {(0, "a"): 2, (1, "a"): 2}

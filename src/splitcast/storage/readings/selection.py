@@ -41,13 +41,19 @@ def remove_written_cells(
 def split_unchanged_cells(
     new_layers: Sequence[Layer], layers: Sequence[Layer], readings: Chunk | None, interval_s: int
 ) -> tuple[list[Layer], list[Layer]]:
-    """Return the cells that differ from `readings` or from the valid parts, and the others."""
+    """Return the cells that differ from `readings` or from the valid parts, and the others.
+
+    A cell that a later write hides counts as different, since the value beneath it is unknown.
+    """
     changed, unchanged = [layer for layer in new_layers if layer.period_s < 0], []
     for layer in (layer for layer in new_layers if layer.period_s >= 0):
         block, period_s = decode_chunk(layer.content), layer.period_s
         stored = select_valid_cells(layers, period_s, interval_s) if period_s else None
         stored = (stored or decode_chunk(readings)).align_cells(block)
-        is_equal = {key: values == stored.get_values(key) for key, values in block.values.items()}
+        is_equal = {
+            key: (values == stored.get_values(key)) & (stored.get_stamps(key) <= block.stamps[key])
+            for key, values in block.values.items()
+        }
         changed += select_cells(layer, block, {key: ~mask for key, mask in is_equal.items()})
         unchanged += select_cells(layer, block, is_equal)
     return changed, unchanged

@@ -284,11 +284,13 @@ class StateMachine:
         It extends no change that was ever reverted, since a reversal may be in progress.
         A delayed post may replace a value beneath a later write, which `overwritten` omits.
         """
+        if not writes:
+            return None
         is_delayed, now = request.stamp < self._metadata.stamp, operation.time
         is_listed = bool(result.overwritten) or (
             is_delayed and any(map(ChunkWrite.is_superseded, writes))
         )
-        for change in map(self._records.read_change, request.change_ids if writes else ()):
+        for change in map(self._records.read_change, request.change_ids):
             if change and not change.reversal_stamp:
                 change.is_listed |= is_listed
                 return change
