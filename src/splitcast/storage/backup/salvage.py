@@ -225,7 +225,7 @@ class _Salvage:
             stored_version = stored.chunk_version or self._metadata.rewrite_version
             if entries == stored.layers and current_version <= stored_version:
                 return decoded
-            layers = [each for item in decoded if (each := records.adopt_layer(item, []))]
+            layers = [each for item in decoded if (each := _finalize_unknown_change(records, item))]
             self.history_indexes.add(index)
         if (is_expected or stored) and not is_current:
             self.lost_indexes.add(index)
@@ -334,6 +334,15 @@ class _Salvage:
             return None
         *_, offset, size, payload = max(candidates)
         return msgpack.decode(payload or os.pread(self._descriptor, size, offset), type=record_type)
+
+
+def _finalize_unknown_change(records: Records, layer: Layer) -> Layer | None:
+    """Give `layer` the state of its change. Without that record, it is final, or None if undone."""
+    if change := records.read_change(layer.change_id):
+        return replace(layer, is_undone=change.is_undone)
+    if (records.read_final_change(layer.change_id) or layer).is_undone:
+        return None
+    return replace(layer, change_id="", is_undone=False)
 
 
 def _register_layer(records: Records, layer: Layer) -> None:

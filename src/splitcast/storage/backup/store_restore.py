@@ -16,13 +16,14 @@ from functools import partial
 from pathlib import Path
 
 from splitcast.errors import CorruptStoreError
+from splitcast.schema.readings import ReadingBlock
 from splitcast.schema.region_parameters import RegionParameters
 from splitcast.settings.site_configuration import SiteConfiguration
 from splitcast.storage.backup.restoration import ChunkComparison, Restoration
 from splitcast.storage.backup.salvage import LossError, Losses, salvage_store
 from splitcast.storage.common.environment import DATA_FILE, has_store, replace_data_file
 from splitcast.storage.common.lock import lock_store
-from splitcast.storage.readings.aliases import find_stored_aliases, read_merged_layers
+from splitcast.storage.readings.aliases import find_stored_aliases
 from splitcast.storage.readings.changes import OperationWriter
 from splitcast.storage.readings.chunks import EMPTY_BLOCK
 from splitcast.storage.readings.operations import (
@@ -75,7 +76,7 @@ class StoreRestore:
         """Fill the gaps of `store` through `writer`. Without one, only count them."""
         configuration, result = self._configuration, ReadingsResult()
         result.source_version = store.get_version()
-        aliases = find_stored_aliases(configuration, read_merged_layers(store, self._backup))
+        aliases = find_stored_aliases(configuration, _read_compared_layers(store, self._backup))
         expiry_end = store.compute_expiry_end(configuration.settings.retention_days)
         restoration = Restoration(store, self._backup, aliases, expiry_end)
         result.filled = restoration.fill_gaps(
@@ -209,6 +210,17 @@ class StoreRestore:
 
     def _open_store(self) -> ReadingStore:
         return ReadingStore(self._directory.parent, self._backup.interval_s)
+
+
+def _read_compared_layers(store: ReadingStore, backup: ReadingStore) -> Iterator[ReadingBlock]:
+    """Yield the layers that a restore compares: those of both stores in the chunks of `backup`."""
+    with backup.open_records() as records:
+        indexes = records.list_chunk_indexes()
+    for index in indexes:
+        for source in (store, backup):
+            with source.open_records() as records:
+                layers = records.read_layers(index, records.read_chunk(index))
+            yield from (layer.content.get_block() for layer in layers)
 
 
 def _preview_import(store: ReadingStore, operation: Operation) -> OperationResult:

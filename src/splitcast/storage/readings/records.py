@@ -236,15 +236,6 @@ class Records:
         layers = migration.convert_layers(layers, version, self.read_change)
         return combine_layers(layers, self.interval_s)
 
-    def adopt_layer(self, layer: Layer, own_layers: list[Layer]) -> Layer | None:
-        """Give another store's layer the state that its change has in this one."""
-        own = next((item for item in own_layers if item.change_id == layer.change_id), None)
-        if state := own or self.read_change(layer.change_id):
-            return replace(layer, is_undone=state.is_undone)
-        if (self.read_final_change(layer.change_id) or layer).is_undone:
-            return None
-        return replace(layer, change_id="", is_undone=False)
-
     def write_chunk(
         self, index: int, previous: Chunk | None, chunk: Chunk | None, layers: list[Layer]
     ) -> None:
