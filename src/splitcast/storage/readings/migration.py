@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from splitcast.storage.readings.chunks import TOMBSTONE, Chunk, find_readings
 from splitcast.storage.readings.layers import BARRIERS, Layer, compute_sums
-from splitcast.storage.readings.operations import Change
+from splitcast.storage.readings.operations import Change, RequestRecord, StoreReadings
 from splitcast.storage.readings.stamps import (
     POST_BIT,
     STAMP_STEP,
@@ -54,6 +54,17 @@ def needs_earlier_release(data: bytes) -> bool:
         case _LoggedOperation(type="RevertChange", other_ids=None):
             return True
     return False
+
+
+def read_former_request(
+    operation: StoreReadings, read_request: Callable[[str], RequestRecord | None]
+) -> RequestRecord | None:
+    """Release 0.5.0 recorded no stamp, and each operation of a split post as ID-POSITION."""
+    former_id = operation.former_request_id
+    request = read_request(former_id) if former_id else None
+    if request and not request.stamp and operation.position:
+        return request if read_request(f"{former_id}-{operation.position}") else None
+    return request
 
 
 def convert_chunk(chunk: Chunk) -> Chunk:

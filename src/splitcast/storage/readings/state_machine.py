@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from splitcast.storage.readings.chunk_write import ChunkWrite, split_into_layers
 from splitcast.storage.readings.chunks import Chunk, count_differences, create_tombstones
 from splitcast.storage.readings.layers import BARRIERS, Layer, can_expire, mark_layers
+from splitcast.storage.readings.migration import read_former_request
 from splitcast.storage.readings.operations import (
     Change,
     DeleteReadings,
@@ -86,7 +87,7 @@ class StateMachine:
         self, operation: StoreReadings, earlier: RequestRecord | None
     ) -> OperationResult:
         records, request_id = self._records, operation.request_id
-        if not earlier and (earlier := self._read_former_request(operation)):
+        if not earlier and (earlier := read_former_request(operation, records.read_request)):
             request_id = operation.former_request_id
         if earlier and earlier.operation_count:
             if operation.rows_digest != earlier.rows_digest:
@@ -123,22 +124,12 @@ class StateMachine:
             result = request.get_result()
         return result if earlier or operation.stamp is None else replace(result, stamp=stamp)
 
-    def _read_former_request(self, operation: StoreReadings) -> RequestRecord | None:
-        """Release 0.5.0 recorded no stamp, and each operation of a split post as ID-POSITION."""
-        read_request, former_id = self._records.read_request, operation.former_request_id
-        request = read_request(former_id) if former_id else None
-        if request and not request.stamp and operation.position:
-            return request if read_request(f"{former_id}-{operation.position}") else None
-        return request
-
     def _answer_duplicate(self, operation: StoreReadings, first: RequestRecord) -> OperationResult:
+        interval_s = self._interval_s
         for index, layers in self._split_operation(operation, first.stamp).items():
-            write, interval_s = (
-                ChunkWrite(self._records, index, operation.aliases),
-                self._interval_s,
-            )
+            write = ChunkWrite(self._records, index, operation.aliases)
             if any(
-                is_superseded(each, write.layers, write.previous, interval_s) for each in layers
+                is_superseded(item, write.layers, write.previous, interval_s) for item in layers
             ):
                 return replace(first.get_result(), is_superseded=True)
         return first.get_result()
@@ -150,12 +141,12 @@ class StateMachine:
             if not operation.overwrite:
                 others = [item for item in write.layers if item.change_id != operation.change_id]
                 new_layers, conflict_count = remove_overwriting_cells(
-                    new_layers, others, self._records.interval_s
+                    new_layers, others, self._interval_s
                 )
                 kept_count += 0 if operation.parts else conflict_count  # their sums are counted
                 if operation.parts and others:
                     new_layers, conflict_count = remove_overwriting_parts(
-                        new_layers, others, self._records.interval_s
+                        new_layers, others, self._interval_s
                     )
                     kept_count += conflict_count
             if new_layers:
@@ -325,16 +316,14 @@ class StateMachine:
     ) -> OperationResult:
         if self._records.is_read_only:
             return result
-        if change:
-            latest_start = self._records.find_latest_chunk_start()
-            change.latest_chunk_start = max(change.latest_chunk_start, latest_start)
-        for write in writes:
-            change_id, is_post = (
-                (change.change_id, change.kind == "post") if change else ("", False)
-            )
-            write.commit_layers(change_id, is_post)
         if change is None:
+            for write in writes:
+                write.commit_layers("")
             return result
+        latest_start = self._records.find_latest_chunk_start()
+        change.latest_chunk_start = max(change.latest_chunk_start, latest_start)
+        for write in writes:
+            write.commit_layers(change.change_id, is_post=change.kind == "post")
         start, end = _get_span(writes)
         change.start, change.end = min(change.start, start), max(change.end, end)
         change.added += result.added
