@@ -109,6 +109,12 @@ def salvage_store(
 
 
 class _Salvage:
+    """Scans a corrupt data file, and copies the newest usable copy of each record to `target`.
+
+    `backup` supplies a corrupt record if it has the same one. The public sets hold the indexes of
+    the chunks whose readings or undo history are lost.
+    """
+
     def __init__(
         self, descriptor: int, target: ReadingStore, backup: ReadingStore, aliases: dict[str, str]
     ) -> None:

@@ -52,8 +52,9 @@ class ReadingsResult:
 
 
 class StoreRestore:
-    """Copies of the store are made in `temporary_directory`, or else in TMPDIR.
+    """Restores the site's intact, absent or corrupt reading store from `backup`, or previews that.
 
+    Copies of the store are made in `temporary_directory`, or else in TMPDIR.
     `handle_differences` gets the chunks in which the resulting store differs from the backup.
     """
 

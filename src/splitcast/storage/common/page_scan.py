@@ -29,6 +29,8 @@ class ScannedValue(NamedTuple):
 
 
 class PageScanner:
+    """Reads each page of a data file, whether or not the tree still refers to it."""
+
     def __init__(self, descriptor: int) -> None:
         self._descriptor = descriptor
         self._page_size, metas = self._read_meta_pages()

@@ -174,6 +174,8 @@ def _read_free_list(pages: "_PageReader", tree: np.void, commit_id: int) -> list
 
 
 class _PageReader:
+    """Reads and checks the pages of an LMDB data file in batches, and records which are in use."""
+
     def __init__(self, descriptor: int, page_size: int) -> None:
         self.page_size = page_size
         self.used_numbers: list[Array] = [np.arange(META_PAGE_COUNT)]

@@ -74,6 +74,12 @@ def plan_post(block: ReadingBlock, parts: Iterable[ReadingParts] = ()) -> StoreR
 
 
 class ChangePlanner:
+    """Lists the changes of `store`, and yields the operations of a command. It writes nothing.
+
+    Some plans read the store between their operations, so apply each before requesting the next.
+    `detector_count` determines how many chunks fit into one operation.
+    """
+
     def __init__(self, store: ReadingStore, detector_count: int) -> None:
         self.store = store
         self._span_s = store.get_transaction_span_s(detector_count)
@@ -170,7 +176,8 @@ class ChangePlanner:
         change_id, operation = create_change_id(), None
         for operation in operations:
             yield replace(operation, time=time.time(), change_id=change_id, is_last=False)
-        # An operation outlasts the interruption of its command, so the last one writes nothing.
+        # An operation completes even if its command is interrupted. The last one marks the change
+        # as finished, so it writes no reading.
         if isinstance(operation, ImportReadings):
             yield replace(
                 operation, time=time.time(), change_id=change_id, block=EMPTY_BLOCK, parts=()
@@ -204,7 +211,7 @@ class ChangePlanner:
             return False
         with self.store.open_records() as records:
             indexes = records.list_indexes(LAYERS_PREFIX, change.start, change.end)
-        for index in indexes:  # a migration or a restore may have left that count wrong
+        for index in indexes:  # a migration or a salvage may have left direction_count wrong
             with self.store.open_records() as records:
                 layers = ChunkWrite(records, index, {}).read_all_layers()
             own_layers = (layer for layer in layers if layer.change_id == change.change_id)
@@ -220,7 +227,7 @@ class ChangePlanner:
         current = {change.change_id: change for change in changes}
         for key, change in current.items():
             if change.is_unfinished or (change.kind == "post" and not is_revision_id(key)):
-                # It may grow until this operation.
+                # The change may still grow. This empty operation stops that, and fixes its span.
                 yield create_operation(
                     time=time.time(), change_id=key, start=MIN_TIME, end=MIN_TIME
                 )

@@ -142,7 +142,8 @@ def _compute_barriers(
         masks[key] = stamps != NO_STAMP
         for exempt in exemptions:
             masks[key] &= stamps | POST_BIT != exempt.get_stamps(key) | POST_BIT
-        stamps &= ~POST_BIT  # a merge may have set it, but not in the parts of the same write
+        # Release 0.6.0 may have set POST_BIT in a whole value, and not in the parts of its write.
+        stamps &= ~POST_BIT
     if derived := encode_chunk(corrections.select_cells(masks)):
         return decode_chunk(merge_newest([*_list_contents(layers, BARRIERS), derived]))
     return stored

@@ -72,7 +72,7 @@ def convert_chunk(chunk: Chunk) -> Chunk:
 
 
 def convert_change(change: Change, legacy_version: int) -> Change:
-    """The store's last rewrite in format 2 orders the state of its changes among its backups."""
+    """Format 2 did not record reversals, so a change counts as reverted at `legacy_version`."""
     change = change if change.stamp else replace(change, reversal_stamp=legacy_version)
     return replace(change, kind="post") if change.description in RECOVERY_DESCRIPTIONS else change
 

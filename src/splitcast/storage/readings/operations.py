@@ -38,7 +38,11 @@ class Change(Struct, kw_only=True):
     latest_chunk_start: int = 0  # in the store at its last write, whose clock may have been behind
 
     def is_past_undo_period(self, now: float, wall_time: float) -> bool:
-        """A chunk after `wall_time` is misdated, or the clock is as far behind as at the change."""
+        """The period starts at `latest_chunk_start` if the clock was behind that at the change.
+
+        That field is ignored while it is after `wall_time`: either that chunk is misdated, or the
+        clock is still behind.
+        """
         chunk_start = self.latest_chunk_start if self.latest_chunk_start <= wall_time else 0
         age_s = now - max(self.updated_at, chunk_start)
         return age_s > (UNDO_PERIOD_DAYS if self.is_listed else 1) * 86_400

@@ -37,7 +37,10 @@ class Post(NamedTuple):
 
 
 class PostWriter:
-    """Thread-safe."""
+    """Stores posts through `writer`, with stamps in the order of their arrival. It is thread-safe.
+
+    The first operations of two posts that may have a common reading are never written concurrently.
+    """
 
     def __init__(self, writer: OperationWriter, interval_s: int) -> None:
         self._writer, self._interval_s = writer, interval_s

@@ -113,7 +113,10 @@ class Revision(Struct, frozen=True):
 
 
 class Records:
-    """With `is_read_only`, writes are discarded."""
+    """Reads and writes the typed records of one transaction, and converts those of older formats.
+
+    With `is_read_only`, writes are discarded, so an operation can be previewed.
+    """
 
     def __init__(
         self, transaction: lmdb.Transaction, directory: Path, interval_s: int, is_read_only: bool

@@ -130,7 +130,8 @@ def _select_cells_until(
         newest = aligned.compute_newest_stamps()
         for key, stamps in block.stamps.items():
             limit = aligned.get_stamps(key)
-            limit = np.where(limit == NO_STAMP, newest, limit) | POST_BIT  # a merge may set it
+            # Release 0.6.0 may have set POST_BIT in only some cells of one write.
+            limit = np.where(limit == NO_STAMP, newest, limit) | POST_BIT
             masks[key] = stamps <= limit if is_inclusive else stamps | POST_BIT < limit
         return masks
 

@@ -38,6 +38,8 @@ Stamps = NDArray[np.int64]
 
 @dataclass(frozen=True, slots=True)
 class StampedBlock(ReadingBlock):
+    """A block with the stamp of each value. An absent quantity reads as NaN and NO_STAMP."""
+
     stamps: dict[Quantity, Stamps]  # like `values`; NO_STAMP where those are NaN
 
     def get_values(self, quantity: Quantity) -> NDArray[np.float32]:

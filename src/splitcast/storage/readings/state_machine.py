@@ -42,7 +42,10 @@ from splitcast.storage.readings.stamps import POST_BIT, compute_next_stamp, set_
 
 
 class StateMachine:
-    """Serves one transaction. Every operation gets the next stamp, even one without an effect."""
+    """Applies an operation within the transaction of `records`.
+
+    Every operation gets the next stamp, even one without an effect.
+    """
 
     def __init__(self, records: Records) -> None:
         self._records = records
@@ -143,7 +146,8 @@ class StateMachine:
                 new_layers, conflict_count = remove_overwriting_cells(
                     new_layers, others, self._interval_s
                 )
-                kept_count += 0 if operation.parts else conflict_count  # their sums are counted
+                # An import of parts also writes their sums, which count these conflicts.
+                kept_count += 0 if operation.parts else conflict_count
                 if operation.parts and others:
                     new_layers, conflict_count = remove_overwriting_parts(
                         new_layers, others, self._interval_s
@@ -270,8 +274,9 @@ class StateMachine:
         result: OperationResult,
         is_legacy: bool,
     ) -> Change | None:
-        """A split post needs a change from its first addition or part: the rest may overwrite.
+        """Return the change that gets the post's values, or None if they need none.
 
+        A split post needs one from its first addition or part, since the rest may overwrite.
         It extends no change that was ever reverted, since a reversal may be in progress.
         A delayed post may replace a value beneath a later write, which `overwritten` omits.
         """

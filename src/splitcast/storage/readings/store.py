@@ -57,7 +57,10 @@ class _Summary(NamedTuple):
 
 
 class ReadingStore:
-    """Thread-safe. Several processes may open the same store, each of them once."""
+    """Applies operations to a site's readings, each in one durable transaction, and reads them.
+
+    It is thread-safe. Several processes may open the same store, each of them once.
+    """
 
     def __init__(
         self,

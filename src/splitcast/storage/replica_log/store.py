@@ -63,6 +63,11 @@ class _Contents(NamedTuple):
 
 
 class ReplicaLogStore:
+    """Loads a replica's log, and saves each change of it in one durable transaction.
+
+    The seal file reveals a copy of the store, and `witness` an older image of its disk.
+    """
+
     def __init__(self, state_directory: Path, witness: Witness | None = None) -> None:
         self._witness = witness
         # An unconfirmed log continues from a number that no other image of its disk has.

@@ -1,4 +1,4 @@
-"""The last saved step and a bounded audit log, written in one durable transaction (P1).
+"""The last saved step and a bounded audit log, written in one durable transaction.
 
 Each model array has its own key, so that a step rewrites only the arrays that it changed. Most
 steps append their records to the step log, large arrays as deltas. The log takes precedence over
@@ -38,7 +38,7 @@ from splitcast.storage.steps.step_log import (
     StepLog,
 )
 
-# 1 has no steps without an update, 2 has no replay origins, and 3 has an unused field.
+# Format 1 has no steps without an update, 2 has no replay origins, and 3 has an unused field.
 CHECKPOINT_FORMAT_VERSION = 4
 AUDIT_RECORD_LIMIT = 3600
 MAP_SIZE = 1 << 30
@@ -69,6 +69,11 @@ class _Saved(NamedTuple):
 
 
 class CheckpointStore:
+    """Saves and loads a site's last step and its audit records.
+
+    Up to `max_logged_steps` steps go to the step log before they are moved to LMDB.
+    """
+
     def __init__(
         self,
         state_directory: Path,
@@ -221,7 +226,7 @@ class CheckpointStore:
         """Return the new base, which no entry of the log has."""
         base = secrets.token_bytes(BASE_SIZE)
         with self.environment.begin_write() as transaction:
-            # The caller has all arrays among its records then.
+            # If `is_log_unknown`, `records` has every array, so no logged delta is needed.
             logged = self._read_log(transaction) if is_log_unknown else {}
             for key, value in (logged | records | {BASE_KEY: add_checksum(base)}).items():
                 transaction.put(key, value)

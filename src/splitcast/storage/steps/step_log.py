@@ -39,7 +39,10 @@ class LogEntry(Struct, array_like=True):
 
 
 class StepLog:
-    """One thread of one process may write, while any may read."""
+    """The file with the steps that were saved since the checkpoint store's last LMDB commit.
+
+    One thread of one process may write, while any may read.
+    """
 
     def __init__(self, directory: Path) -> None:
         self.path = directory / LOG_FILE
