@@ -92,6 +92,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [Reversible data](reversible-data.md)
 - [Write stamps](write-stamps.md)
 - [Undo by request, and keys that only deduplicate](undo-by-request.md)
+- [Log entries that a store cannot apply](unapplied-entries.md)
 - [What a restore may change](restore-consent.md), replaced by [a rule](restore-fills-gaps.md)
 - [A restore fills gaps](restore-fills-gaps.md)
 - [Only the operator ends a loss report](loss-reports.md)

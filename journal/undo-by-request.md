@@ -77,8 +77,6 @@ and ends at once if nothing was written later.
   a deleted span without rows does not stop it, and its whole values are compared with the parts that are still known.
 - Format 2 does not say which post sent a pending part (SE2). Keeping it would sum an undone part later, which is a wrong value, whereas a redo brings a removed one back.
 - 409 tells whoever knows a key whether its rows were guessed, and the status has the count of overwritten readings, for a read token.
-- Entries of a former restore that no replica had applied before the upgrade only fill gaps. Replicas whose stores were upgraded at different entries get the trainer's.
-  If the trainer itself had not applied an entry, its result under the new rules counts. Replaying the whole log of the 0.6.0 fixture lost no post, but the undo
-  of a run reverted only the run's first post.
+- Entries of a former undo or restore that a replica had not applied before the upgrade: see [unapplied entries](unapplied-entries.md).
 - With the maximum size lowered to 2 MiB, a full store lost no confirmed post, alone or with three replicas. Nothing warned beforehand, so
   `reading_store_nearly_full` was added. A larger map would make the disk the limit, but several such maps exceed a 39-bit address space.
