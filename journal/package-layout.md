@@ -31,6 +31,25 @@ stood still for about five minutes. Moving by hand would have stopped all other 
 
 The client now loads 9 modules of the package, and no NumPy.
 
+## Results
+
+Before and after the move, 30 schedules of the simulator, 300 of the replicas' simulator and a backtest
+(`evaluate --case new --variants joint,local,profile --initial-updates 400` on PEMS08) print the same bytes, apart from their durations.
+
+The reference load over HTTPS on 8 cores, in three alternating runs on an idle machine, compares 0.6.0 with c227804e, which has the new rules too.
+No difference is outside the noise.
+
+| | 0.6.0 | c227804e |
+|---|---|---|
+| Cores used | 5.65, 5.47, 5.77 | 5.47, 5.42, 5.55 |
+| CPU per update without requests, ms | 4.29, 4.64, 3.62 | 3.76, 3.91, 4.12 |
+| CPU per update with requests, ms | 7.27, 7.00, 7.45 | 6.93, 6.91, 7.14 |
+| p99, ms | 1.40, 1.15, 1.55 | 1.52, 1.00, 1.40 |
+| Memory per site, MB | 76.9, 77.4, 77.2 | 77.9, 77.4, 77.4 |
+| Service level held | 1 of 3 | 2 of 3 |
+
+An earlier set of three runs of 0.6.0 held it in none, so one run more or less proves nothing.
+
 ## Names
 
 The engine's `Publication` is `PreparedForecast`, and the lease's is `LeasedForecast`. `Publication` is only what a worker gives its server.
