@@ -4,18 +4,18 @@ Release 0.6.0 listed 100 open bugs, and a review found 15 more (NW1 to NW15). Th
 Release 0.7.0 replaced the guesses by rules, one per family: [notes](notes-set-no-value.md), [periods](stated-periods.md), [the repeated hour](repeated-hour.md),
 [restore](restore-fills-gaps.md), [undo](undo-by-request.md), [loss reports](loss-reports.md), [documents](documents-by-command.md), [replica keys](replica-keys.md),
 [recovery](recovery-without-a-neighbor.md) and [the envelope](envelope.md). This entry counts the result. The states are model-labelled, from each
-bug's note in [bugs/](bugs/), the manual and the tests.
+bug's note in [bugs/](bugs/), the manual and the tests. Every test that this entry names was run, and passed.
 
 ## Totals
 
 | State | Meaning | Of 0.6.0's 100 | Of NW1 to NW15 | Found by the independent tests |
 |---|---|---|---|---|
-| Fixed | The loss, leak or wrong answer is gone. For an ambiguous input, the fix is a refusal. | 31 | 13 | 19 |
+| Fixed | The loss, leak or wrong answer is gone. For an ambiguous input, the fix is a refusal. | 31 | 15 | 19 |
 | Documented refusal or flag | The product refuses or flags by a documented rule that names the remedy. | 37 | 0 | 0 |
 | Stated limit | The effect remains, at least in part, and a page of the manual says so. | 10 | 0 | 0 |
-| Open | It is in docs/known-issues.md. | 22 | 2 | 2 |
+| Open | It is in docs/known-issues.md. | 22 | 0 | 2 |
 
-So the list of open bugs fell from 100 to 26, but only 31 of the 100 were fixed. Many of the refusals and flags behave as in 0.6.0, and have only
+So the list of open bugs fell from 100 to 24, but only 31 of the 100 were fixed. Many of the refusals and flags behave as in 0.6.0, and have only
 become the specification. The 10 limits can still lose data, answer wrongly or leak.
 
 Two choices make these totals lower than the notes' own words suggest. The notes call IN14, IN6 and IY6 "closed", but their rows are still stored as whole
@@ -97,7 +97,8 @@ intervals, so they count as a flag and two limits. And a wrong level that is sti
 | NW11 | Fixed | The three conditions are reported. | `test_site_health.py` |
 | NW12 | Fixed | Those inputs are read. | `test_encodings.py`, `test_gzipped_post_is_stored` |
 | NW13 | Fixed | The schema has no `items: false`. | `test_tuples_have_no_boolean_schema_that_client_generators_reject` |
-| NW14, NW15 | Open | The dashboard and the demo's map are unchanged. | None |
+| NW14 | Fixed | The table is readable, and the map agrees with it. | `test_dashboard_readability.py` |
+| NW15 | Fixed | The map shows the closure. | `test_map_shows_a_declared_closure_as_closed` |
 
 ## Found by the independent tests
 
