@@ -1,17 +1,17 @@
 import pytest
 
-from splitcast.replication.configuration import Change, Configuration, apply_change
+from splitcast.replication.configuration import Configuration, ConfigurationChange, apply_change
 
 
 def edit_key(configuration, key, values, epoch):
     for value in values:
-        change = Change("", configuration.version, {key: value})
+        change = ConfigurationChange("", configuration.version, {key: value})
         configuration = apply_change(configuration, change, (epoch, configuration.version[1] + 1))
     return configuration
 
 
 def merge_orphan(current, orphan):
-    change = Change("", current.version, orphan=orphan)
+    change = ConfigurationChange("", current.version, orphan=orphan)
     return apply_change(current, change, (current.version[0] + 1, current.version[1] + 1))
 
 

@@ -6,7 +6,7 @@ from splitcast.admin import document_editing
 from splitcast.cluster.inventory import build_inventory
 from splitcast.replica.control import Reply
 from splitcast.replica.document_cache import DocumentCache, read_cached_values
-from splitcast.replication.configuration import Change, Configuration, apply_change
+from splitcast.replication.configuration import Configuration, ConfigurationChange, apply_change
 from splitcast.settings.replica_settings import read_replica_settings
 from tests.support.cluster import create_two_site_region
 
@@ -31,7 +31,9 @@ class LoggedSite:
         self.directories = create_replica_directories(directory)
         self.configuration = Configuration()
         self._caches = list(map(DocumentCache, self.directories))
-        self._commit_change(Change("", (0, 0), read_cached_values(self.directories[0])))
+        self._commit_change(
+            ConfigurationChange("", (0, 0), read_cached_values(self.directories[0]))
+        )
         monkeypatch.setattr(document_editing, "_find_replica", read_replica_settings)
         monkeypatch.setattr(document_editing, "send_when_started", self._answer_request)
 

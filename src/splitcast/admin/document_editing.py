@@ -29,7 +29,13 @@ from splitcast.replica.control import (
 )
 from splitcast.replica.document_cache import CARD_HEADER, DocumentCache, read_cached_values
 from splitcast.replica.migration import upgrade_directory
-from splitcast.replication.configuration import Change, Configuration, Edits, Values, compute_edits
+from splitcast.replication.configuration import (
+    Configuration,
+    ConfigurationChange,
+    Edits,
+    Values,
+    compute_edits,
+)
 from splitcast.replication.log import Log
 from splitcast.settings.replica_settings import ReplicaSettings, read_replica_settings
 from splitcast.settings.site_configuration import (
@@ -83,7 +89,9 @@ def edit_versioned_site(
         result, edits = _edit_copy(directory, current.get_values(), edit, current)
         if not edits:
             return result
-        request = ChangeConfiguration(Change(create_command_id(), current.version, edits))
+        request = ChangeConfiguration(
+            ConfigurationChange(create_command_id(), current.version, edits)
+        )
         if (current := send_when_started(directory, replica, request).configuration) is None:
             if card := edits.get(key := documents.FILE_PREFIX + CARD_FILE):
                 with suppress(StorageError), lock_site_directory(directory):  # if it is stopped

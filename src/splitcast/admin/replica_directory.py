@@ -28,7 +28,7 @@ from splitcast.replica.repair import restore_intact_store
 from splitcast.replica.stores import StoreAccess
 from splitcast.replication.applier import ApplyEntries
 from splitcast.replication.configuration import (
-    Change,
+    ConfigurationChange,
     Position,
     Values,
     apply_change,
@@ -237,7 +237,7 @@ def _start_sole_group(
     group = Group({settings.name: member}, removed_names=tuple(names))
     configuration = former_log.find_configuration(former_log.last_index)
     if edits := compute_edits(configuration.get_values(), values):
-        change = Change("recovery", configuration.version, edits)
+        change = ConfigurationChange("recovery", configuration.version, edits)
         configuration = apply_change(configuration, change, (epoch, index))
     vote = VoteRecord(epoch, None, Standing.ADMITTED)
     base = Base(index, epoch, group, index, configuration)

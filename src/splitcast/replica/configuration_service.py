@@ -17,7 +17,13 @@ from splitcast.replica import documents, keys, migration
 from splitcast.replica.document_cache import DocumentCache, list_ignored_files
 from splitcast.replica.service import DISK_TIMEOUT_S, ELECTION_TIMEOUT_S, ReplicaService
 from splitcast.replica.stores import PRESERVED_DIRECTORY
-from splitcast.replication.configuration import Change, Configuration, Edits, Values, compute_edits
+from splitcast.replication.configuration import (
+    Configuration,
+    ConfigurationChange,
+    Edits,
+    Values,
+    compute_edits,
+)
 from splitcast.replication.messages import Group
 from splitcast.settings.site_configuration import SiteConfiguration
 from splitcast.system.clocks import read_monotonic
@@ -60,7 +66,9 @@ class ConfigurationService:
         health.file_update_time = min(health.file_update_time, read_monotonic())
         self.service.loop.call_soon(self.update_needed.set)
 
-    async def commit_change(self, change: Change, is_abandoned: Callable[[], bool] = bool) -> bool:
+    async def commit_change(
+        self, change: ConfigurationChange, is_abandoned: Callable[[], bool] = bool
+    ) -> bool:
         """Return False if it was planned on another version, and has no effect."""
         outcome = await self.service.submit_request(
             change.change_id, change, is_abandoned=is_abandoned
@@ -74,7 +82,7 @@ class ConfigurationService:
             current = await self.service.wait_for_configuration(ELECTION_TIMEOUT_S)
             if not (edits := await asyncio.to_thread(plan, current)):  # which can outlast a lease
                 return current
-            change = Change(secrets.token_hex(12), current.version, edits)
+            change = ConfigurationChange(secrets.token_hex(12), current.version, edits)
             if await self.commit_change(change, is_abandoned):
                 return self.service.access.configuration
 

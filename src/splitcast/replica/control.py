@@ -15,7 +15,7 @@ from splitcast.region.documents import CACHE_DIRECTORY
 from splitcast.replica.commands import Barrier, ChangeReadings, RecordLoss
 from splitcast.replica.keys import Chain, create_tls_context, read_own_chain, read_registry
 from splitcast.replica.link import CONNECT_TIMEOUT_S, LINK_ERRORS, Greeting, open_link
-from splitcast.replication.configuration import Change, Configuration
+from splitcast.replication.configuration import Configuration, ConfigurationChange
 from splitcast.replication.messages import Group, MemberChange
 from splitcast.schema.replication_status import ReplicationStatus
 from splitcast.settings.replica_settings import ReplicaSettings, read_replica_settings
@@ -41,7 +41,7 @@ class VerifyStores(Struct, frozen=True, array_like=True, tag="VerifyStores"):
 class ChangeConfiguration(Struct, frozen=True, array_like=True, tag="ChangeConfiguration"):
     """The reply has the current configuration, unless `change` has taken effect."""
 
-    change: Change | None = None
+    change: ConfigurationChange | None = None
 
 
 Request = (

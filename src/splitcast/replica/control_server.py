@@ -18,7 +18,7 @@ from splitcast.replica.control import (
     VerifyStores,
 )
 from splitcast.replica.link import ReplicaLink
-from splitcast.replication.configuration import Change, Configuration
+from splitcast.replication.configuration import Configuration, ConfigurationChange
 from splitcast.replication.messages import MemberChange
 from splitcast.schema.replication_status import ReplicationStatus
 from splitcast.schema.status import SiteStatus
@@ -64,7 +64,7 @@ async def answer_request(
 
 
 async def _change_configuration(
-    configuration: ConfigurationService, change: Change | None
+    configuration: ConfigurationService, change: ConfigurationChange | None
 ) -> Configuration | None:
     if not (change and await configuration.commit_change(change)):
         return await configuration.service.wait_for_configuration(START_TIMEOUT_S)

@@ -42,14 +42,16 @@ class Configuration(Struct, frozen=True):
         return position[1] <= self.history.get(position[0], 0)
 
 
-class Change(Struct, frozen=True, array_like=True):
+class ConfigurationChange(Struct, frozen=True, array_like=True):
     change_id: str
     expected_version: Position
     edits: Edits = {}
     orphan: Configuration | None = None  # only in the entries of log format 2
 
 
-def apply_change(current: Configuration, change: Change, position: Position) -> Configuration:
+def apply_change(
+    current: Configuration, change: ConfigurationChange, position: Position
+) -> Configuration:
     if change.expected_version != current.version:
         return current
     items = current.items | {key: Item(value, position) for key, value in change.edits.items()}

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from splitcast.replication.access import AccessGrantor
-from splitcast.replication.configuration import Change, Position
+from splitcast.replication.configuration import ConfigurationChange, Position
 from splitcast.replication.election import get_majority_value
 from splitcast.replication.health import CommitDelays
 from splitcast.replication.leases import LeasedForecast, LeaseGrantor
@@ -81,7 +81,7 @@ class Leader:
         promise_times: dict[str, float],
         inherited_step: Step | None,
         inherited_expiry: float,
-        first_change: Change | None,
+        first_change: ConfigurationChange | None,
     ) -> None:
         """`inherited_step` is served until the first step of this epoch is published.
 

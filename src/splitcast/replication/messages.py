@@ -7,7 +7,7 @@ from enum import IntEnum
 
 from msgspec import Struct
 
-from splitcast.replication.configuration import Change, Configuration, Position
+from splitcast.replication.configuration import Configuration, ConfigurationChange, Position
 from splitcast.schema.replication_status import Fault
 
 ENTRY_OVERHEAD_BYTES = 200
@@ -50,7 +50,7 @@ class Entry(Struct, frozen=True, array_like=True):
     command: bytes = b""  # for the site's stores
     group: Group | None = None
     step: Step | None = None  # removed once a later step is committed
-    change: Change | None = None
+    change: ConfigurationChange | None = None
     is_awaited: bool = False  # a client waits for it, so it is announced and applied at once
 
     def count_retained_bytes(self) -> int:
@@ -173,7 +173,7 @@ class Proposal(_Message, frozen=True, tag="Proposal"):
     number: int = 0  # of a command or a change
     previous_number: int = 0  # of the last earlier one for which a client still waits
     command: bytes = b""
-    change: Change | None = None
+    change: ConfigurationChange | None = None
     member_change: MemberChange | None = None
     first_number: int = 0  # of the first earlier one for which a client still waits
 

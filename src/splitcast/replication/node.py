@@ -23,7 +23,7 @@ import random
 from msgspec.structs import replace
 
 from splitcast.replication.access import AccessLease, accept_access_grant
-from splitcast.replication.configuration import Change, Position, Values
+from splitcast.replication.configuration import ConfigurationChange, Position, Values
 from splitcast.replication.election import (
     Campaign,
     draw_next_era,
@@ -548,7 +548,9 @@ class Node:
             step = None
         configuration, change = log.find_configuration(log.last_index), None
         if not configuration.items:
-            change = Change("initial", configuration.version, dict(self._initial_values))
+            change = ConfigurationChange(
+                "initial", configuration.version, dict(self._initial_values)
+            )
         expiry = campaign.started_at + handover.lease_duration_s if handover else -math.inf
         leader = Leader(self.name, log, timing, self.outbox, promise_times, step, expiry, change)
         if handover:

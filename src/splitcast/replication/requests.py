@@ -12,14 +12,14 @@ from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
-from splitcast.replication.configuration import Change
+from splitcast.replication.configuration import ConfigurationChange
 from splitcast.replication.messages import MemberChange, Proposal
 from splitcast.replication.node import Node
 
 POLL_PERIOD_S = 0.1
 MEMBER_RESEND_PERIOD_S = 0.25  # the leader takes one change of the group at a time
 
-Request = bytes | Change | MemberChange  # bytes are a command for the site's stores
+Request = bytes | ConfigurationChange | MemberChange  # bytes are a command for the site's stores
 Status = Literal[
     "done",
     "conflict",  # it has no effect: the configuration has another version, or the name is taken
@@ -128,7 +128,11 @@ class Requests:
         return follower is None or follower.proposal_sent_at > pending.sent_at
 
     def _send_proposal(
-        self, pending: _Pending, request: bytes | Change, previous_number: int, now: float
+        self,
+        pending: _Pending,
+        request: bytes | ConfigurationChange,
+        previous_number: int,
+        now: float,
     ) -> None:
         node, epoch = self._node, self._node.log.vote.epoch
         pending.sent_epoch, pending.sent_at = epoch, now
@@ -150,7 +154,7 @@ class Requests:
     def _find_status(self, pending: _Pending, now: float) -> Status | None:
         request, status = pending.request, None
         if now < self._node.access.expiry:
-            if isinstance(request, Change):
+            if isinstance(request, ConfigurationChange):
                 status = self._find_change_status(request)
             elif isinstance(request, MemberChange):
                 status = self._find_member_status(request)
@@ -158,7 +162,7 @@ class Requests:
             return "no_majority"
         return status or ("timeout" if now > pending.deadline else None)
 
-    def _find_change_status(self, change: Change) -> Status | None:
+    def _find_change_status(self, change: ConfigurationChange) -> Status | None:
         access = self._node.access
         if change.change_id in access.configuration.change_ids:
             return "done" if access.is_settled else None

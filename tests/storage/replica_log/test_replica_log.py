@@ -9,7 +9,7 @@ from contextlib import closing, suppress
 import pytest
 
 from splitcast.errors import StorageError
-from splitcast.replication.configuration import Change
+from splitcast.replication.configuration import ConfigurationChange
 from splitcast.replication.log import Base, StoreMark, VoteRecord, Write, build_first_base
 from splitcast.replication.messages import Entry, Group, Standing, Step
 from splitcast.storage.replica_log import logged_steps
@@ -38,7 +38,9 @@ def test_stored_log_equals_the_log_in_memory(tmp_path, monkeypatch):
             for index in range(first_index, first_index + generator.randint(1, 4)):
                 parts = (b"constant", b"", generator.randbytes(5000))
                 step = Step(index, b"forecast", parts) if generator.random() < 0.7 else None
-                change = Change("", log.configuration.version, {f"key{index % 7}": b"%d" % index})
+                change = ConfigurationChange(
+                    "", log.configuration.version, {f"key{index % 7}": b"%d" % index}
+                )
                 log.put_entry(index, Entry(epoch, b"%d" % index, step=step, change=change))
             store.write_log(log.take_write())
             log.confirm_write()

@@ -5,7 +5,13 @@ import random
 from collections.abc import Callable
 from functools import partial
 
-from splitcast.replication.configuration import BLOCK_PREFIX, GRANT_PREFIX, Change, Edits, Values
+from splitcast.replication.configuration import (
+    BLOCK_PREFIX,
+    GRANT_PREFIX,
+    ConfigurationChange,
+    Edits,
+    Values,
+)
 from splitcast.replication.core import ReplicaCore
 from splitcast.replication.messages import Member, MemberChange
 from splitcast.replication.requests import Request, RequestOutcome
@@ -74,7 +80,9 @@ class Clients:
     ) -> None:
         configuration = core.node.access.configuration
         if configuration.items and (edits := plan(configuration.get_values())):
-            change = Change(f"change-{next(self._numbers)}", configuration.version, edits)
+            change = ConfigurationChange(
+                f"change-{next(self._numbers)}", configuration.version, edits
+            )
             on_conflict = partial(self._change_configuration, core, plan, on_success, now)
             self._send_request(core, change.change_id, change, (on_success, on_conflict), now)
 
