@@ -14,7 +14,7 @@ from splitcast.ipc.channel import Channel
 from splitcast.replica.link import LINK_ERRORS, ReplicaLink
 from splitcast.replica.links import ReplicaLinks
 from splitcast.replica.stores import SNAPSHOT_FILES, TRANSFER_DIRECTORY, StoreAccess
-from splitcast.replication.applier import Snapshot
+from splitcast.replication.applier import StoreSnapshot
 from splitcast.replication.core import ReplicaCore
 from splitcast.replication.follower import Follower
 from splitcast.replication.log import Base
@@ -49,7 +49,7 @@ class SnapshotTransfer:
         shutil.rmtree(self._directory, ignore_errors=True)
         links.services["snapshot"] = self._serve_snapshot
 
-    async def fetch_snapshot(self, follower: Follower) -> Snapshot:
+    async def fetch_snapshot(self, follower: Follower) -> StoreSnapshot:
         """Store it in the transfer directory, in place of the last one."""
         if self._received_name:
             await self._delete_snapshot(self._received_name)
@@ -64,7 +64,7 @@ class SnapshotTransfer:
             await self._delete_snapshot(name)
             raise StorageError(self._record_failure(error)) from error
         self.failure = None
-        return Snapshot(name, base, follower)
+        return StoreSnapshot(name, base, follower)
 
     async def _serve_snapshot(self, link: ReplicaLink) -> None:
         link.set_delivery_timeout(BLOCK_TIMEOUT_S)

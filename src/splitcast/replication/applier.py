@@ -54,7 +54,7 @@ class JobResult(Struct, frozen=True, array_like=True):
     mark: StoreMark | None = None
 
 
-class Snapshot(NamedTuple):
+class StoreSnapshot(NamedTuple):
     name: str  # under which the driver has stored it
     base: Base
     follower: Follower  # that asked for it
@@ -64,7 +64,7 @@ class Applier:
     def __init__(self, node: Node, retention: Retention, now: float) -> None:
         self.applied_index: int | None = None  # None without a worker, or without valid stores
         self.is_corrupt = False
-        self.snapshot: Snapshot | None = None
+        self.snapshot: StoreSnapshot | None = None
         self._node = node
         self._log = node.log
         self._retention = retention
@@ -116,7 +116,7 @@ class Applier:
         self._is_fetching = follower.needs_snapshot or health.needs_repair
         return follower if self._is_fetching else None
 
-    def end_fetch(self, snapshot: Snapshot | None, now: float) -> None:
+    def end_fetch(self, snapshot: StoreSnapshot | None, now: float) -> None:
         self._is_fetching, self.snapshot, self._fetch_time = False, snapshot, now + RETRY_DELAY_S
 
     def take_job(self, now: float) -> StoreJob | None:
@@ -201,7 +201,7 @@ class Applier:
         self._node.health.apply_time = now
         return ApplyEntries(first_index, entries, is_flush_due)
 
-    def _plan_snapshot(self, snapshot: Snapshot) -> StoreJob | None:
+    def _plan_snapshot(self, snapshot: StoreSnapshot) -> StoreJob | None:
         log, (name, base, follower) = self._log, snapshot
         if follower is not self._node.follower:
             self.snapshot = None

@@ -10,7 +10,13 @@ from dataclasses import replace
 from functools import partial
 
 from splitcast.errors import CorruptStoreError
-from splitcast.replication.applier import ApplyEntries, PreserveState, Retention, Snapshot, StoreJob
+from splitcast.replication.applier import (
+    ApplyEntries,
+    PreserveState,
+    Retention,
+    StoreJob,
+    StoreSnapshot,
+)
 from splitcast.replication.core import ReplicaCore
 from splitcast.replication.follower import Follower
 from splitcast.replication.log import Write
@@ -182,7 +188,7 @@ class Driver:
             if index is not None and sender.node.leader and not applier.is_corrupt:
                 mark = source.run_job(ApplyEntries(index + 1, [], is_flushed=True)).mark
                 assert mark
-                snapshot = Snapshot("", sender.node.log.build_base(index), follower)
+                snapshot = StoreSnapshot("", sender.node.log.build_base(index), follower)
                 replica.snapshot = source.disk.stores, mark
 
         def end_fetch(core: ReplicaCore, now: float) -> None:
