@@ -237,7 +237,7 @@ def _is_unstarted(log: Log) -> bool:
 
 @contextmanager
 def create_private_directory(directory: Path) -> Iterator[Path]:
-    """Its files have secrets, so they must reach no other disk. That of `directory` may be full."""
+    """Yield a temporary directory for secrets: in memory if possible, or else in `directory`."""
     is_usable = os.access(WITNESS_DIRECTORY, os.W_OK)
     has_space = is_usable and shutil.disk_usage(WITNESS_DIRECTORY).free >= MIN_COPY_SPACE_BYTES
     parent = WITNESS_DIRECTORY if has_space else directory

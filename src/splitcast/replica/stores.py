@@ -64,11 +64,7 @@ class _SnapshotHeader(Struct, frozen=True):
 
 
 class StoreAccess:
-    """Applies the log's entries to a replica's stores, and creates and installs their snapshots.
-
-    A job fails at an operation that only an earlier release can apply, so that the replica gets the
-    stores of one that has applied it. With `skips_earlier_operations`, that operation is omitted.
-    """
+    """Applies committed entries to the worker's stores, and owns the step that awaits a flush."""
 
     def __init__(
         self,
@@ -92,7 +88,7 @@ class StoreAccess:
         self._saved_step = checkpoint.step if checkpoint else 0
 
     def build_mark(self) -> StoreMark:
-        """Its index is 0 until a job has run."""
+        """Return what the stores have. The mark's index is 0 until a job has run."""
         version, legacy_index = self._readings.get_version(), self._readings.get_legacy_index()
         return StoreMark(self._applied_index, version, self._saved_step, legacy_index)
 

@@ -61,6 +61,8 @@ class StoreSnapshot(NamedTuple):
 
 
 class Applier:
+    """Owns the applied index, the worker's current job and the fetch of a snapshot."""
+
     def __init__(self, node: Node, retention: Retention, now: float) -> None:
         self.applied_index: int | None = None  # None without a worker, or without valid stores
         self.is_corrupt = False

@@ -72,6 +72,8 @@ class Progress:
 
 
 class Leader:
+    """Owns a leader's state for one epoch: each follower's progress, and the leases."""
+
     def __init__(
         self,
         name: str,
