@@ -15,8 +15,7 @@ from splitcast.server.site_server import SiteServer
 from splitcast.server.worker_supervisor import WorkerSupervisor
 from splitcast.settings.replica_settings import read_replica_settings
 from splitcast.system.threads import start_thread
-from splitcast.worker.command_writer import CommandWriter
-from splitcast.worker.step_role import StepRole, WorkerParts
+from splitcast.worker.step_role import ReplicaParts, WorkerParts
 
 if TYPE_CHECKING:
     from splitcast.replica.replica import Replica
@@ -63,8 +62,8 @@ class ReplicaStarter:
         await asyncio.to_thread(discard_corrupt_store, configuration, group, error)
 
 
-def start_worker_replica(parts: WorkerParts) -> tuple[StepRole, CommandWriter]:
-    """Runs in the worker, while no write to its stores is in progress."""
+def start_worker_replica(parts: WorkerParts) -> ReplicaParts:
+    """Runs in the worker, which may still write to its stores until it calls `attach_stores`."""
     from splitcast.replica.command_writer import ReplicatedCommandWriter
     from splitcast.replica.role import ReplicaRole
     from splitcast.replica.stores import StoreAccess
@@ -76,8 +75,11 @@ def start_worker_replica(parts: WorkerParts) -> tuple[StepRole, CommandWriter]:
         checkpoints, parts.readings, parts.on_command, lambda: runtime.loader.rebuild_history()
     )
     channel.add_target(access)
-    channel.call_method(ReplicaStarter.start_replica, access.build_mark())
     writer = ReplicatedCommandWriter(channel, parts.readings)
     commit_queued = partial(writer.commit_queued_commands, checkpoints.directory.parent)
-    start_thread(lambda _: os._exit(1), "migration", commit_queued)
-    return role, writer
+
+    def attach_stores() -> None:
+        channel.call_method(ReplicaStarter.start_replica, access.build_mark())
+        start_thread(lambda _: os._exit(1), "migration", commit_queued)
+
+    return ReplicaParts(role, writer, attach_stores)

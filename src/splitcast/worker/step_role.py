@@ -47,4 +47,10 @@ class WorkerParts(NamedTuple):
     on_command: Callable[[], object]  # called after a committed command has changed the readings
 
 
-StartReplica = Callable[[WorkerParts], tuple[StepRole, CommandWriter]]
+class ReplicaParts(NamedTuple):
+    role: StepRole
+    writer: CommandWriter
+    attach_stores: Callable[[], None]  # starts replication; no local write may be in progress
+
+
+StartReplica = Callable[[WorkerParts], ReplicaParts]

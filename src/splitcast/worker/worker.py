@@ -203,7 +203,8 @@ class Worker(WorkerInterface):
             self._publish_forecast,
             self._observe_command,
         )
+        role, writer, attach_stores = self._start_replica(parts)
         with self._backend.write_lock:
-            role, self._backend.writer = self._start_replica(parts)
-            self._backend.role = role
+            attach_stores()
+            self._backend.writer, self._backend.role = writer, role
         self._backend.switch_interval.add_jobs(1)  # any replicated command may be long
