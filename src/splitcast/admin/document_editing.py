@@ -119,7 +119,7 @@ def read_site(directory: Path, read_files: Callable[[Path], Result]) -> Result:
             own = status.replicas.get(replica.name)
             if own and own.fault == "disk_failed" and status.role != "unreachable":
                 return edit_site(directory, read_files, replica)
-    elif replica and (other := _find_other(directory, replica)):
+    elif replica and (other := _find_other(directory)):
         with suppress(StorageError):  # without a majority, no files are known to be newer
             return edit_site(directory, read_files, other)
     return read_files(directory)
@@ -209,7 +209,7 @@ def _find_replica(directory: Path) -> ReplicaSettings | None:
     replica = read_replica_settings(directory)
     if replica is None or is_site_running(directory):
         return replica
-    if other := _find_other(directory, replica):
+    if other := _find_other(directory):
         return other
     if _is_unstarted(_read_log(directory)):
         return None
@@ -219,8 +219,8 @@ def _find_replica(directory: Path) -> ReplicaSettings | None:
     )
 
 
-def _find_other(directory: Path, stopped: ReplicaSettings) -> ReplicaSettings | None:
-    """Return a running replica that takes the commands for `stopped`, unless that was removed."""
+def _find_other(directory: Path) -> ReplicaSettings | None:
+    """Return a running replica of the site. Raise StorageError if it refuses this one's key."""
     if not (running := find_running_replicas(directory, _read_log(directory).group)):
         return None
     send_request(directory, running[0], GetStatus())  # which fails with the cause of a refusal
