@@ -82,3 +82,28 @@ Most modules kept their file name, so `git log --follow` or a search finds them 
 | `cluster/demo_site.py` | `demo/site.py` |
 | `site/replica/applying.py` | `admin/document_copies.py` |
 | `site/process.py` | `site/server_main.py` |
+
+## Review
+
+A newcomer followed docs/architecture.md to add an endpoint, a feed format and a field of the `Hello`, and ran each on two sites. The page
+named the right files each time. The endpoint answered 500, because `Endpoint.thread` defaults to the server's loop; `routes.py` now refuses that.
+The format needed an existing reader as an example. The field must precede `receiver_record`, which the page did not say.
+
+The move changed one behavior. When a running site got its first replica, the worker imported the package `replica` while it held its write lock,
+which takes 0.12 s of CPU time. It now takes the lock only to attach its stores, as before.
+
+| Module | Before | After |
+|---|---|---|
+| `simulation/replicas/` | `Schedule`, `Fault`, `Outcome`, `Simulator`, `Replica`, `generate_schedule`, `run_schedule` | `ReplicaSchedule`, `ReplicaFault`, `ReplicaOutcome`, `ReplicaSimulator`, `SimulatedReplica`, `generate_replica_schedule`, `run_replica_schedule` |
+| `simulation/` | `Worker`, `Endpoint` | `SimulatedWorker`, `LinkOwner` |
+| `evaluation/` | `Schedule`, `Series`, `Problem`, `run_site` | `BacktestSchedule`, `BinSeries`, `RegressionData`, `run_backtest_site` |
+| `archive/`, `server/` | `Layout`, `Table`; `Layout` | `RecordLayout`, `RecordTable`; `ResponseLayout` |
+| `replication/`, `replica/` | `Outcome`, `Change`, `Snapshot`, `Link` | `RequestOutcome`, `ConfigurationChange`, `StoreSnapshot`, `ReplicaLink` |
+| Others | `Finding`, `Span`, `Cause`, `DetectorList` | `FeedFinding`, `PeriodSpan`, `NeighborCause`, `DetectorTable` |
+
+The schema names of `/openapi.json` stay, so there are still two classes called `Forecast`. "Replay" now means recorded readings as a region's input,
+except in the engine and its simulator, where a replayed frame is a late copy. That name is a label of the status, and goes with the new wire.
+
+The expectation of much dead or repeated code outside `ingest`, `history` and `storage` was wrong. vulture and a search for unused parameters found
+one constant and a few parameters, and the runs of equal lines were nearly all signatures and declarations. Five small repetitions were merged.
+What remains for earlier releases reads their stored data, or names the cause when replicas of two releases meet.
