@@ -125,6 +125,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [The simulator, and what it found](simulator.md)
 - [Checking P6 and P7 from outside, on one machine](fault-harness.md)
 - [The national load, and a generator that keeps up with it](national-load.md)
+- [The regression scripts on release 0.7.0](regression-scripts.md)
 - [The promise checks](promise-check.md)
 - [Tables of the promise check at `7363543` and `206f72f`](promise-check-tables.md)
 - [Checking the promises on real machines](real-machine-verification.md)
