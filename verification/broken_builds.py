@@ -40,7 +40,8 @@ def read_builds() -> dict[str, BrokenBuild]:
 
 
 def create_source_copy(edits: list[Edit], directory: Path) -> None:
-    shutil.copytree(SOURCE_DIRECTORY, directory)
+    # Another Python process may rename a temporary file in __pycache__ during the copy.
+    shutil.copytree(SOURCE_DIRECTORY, directory, ignore=shutil.ignore_patterns("__pycache__"))
     for edit in edits:
         path = directory / "splitcast" / edit.path
         text = path.read_text()

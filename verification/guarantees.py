@@ -130,7 +130,11 @@ def check_deleted_state(site: Site) -> None:
     shutil.rmtree(Path(site.directory, "deleted"))
     require_equal(post_flows(site, {get_past_timestamp(): 1.0})[0] == 200, False)
     wait_for_exit(workers)
-    wait_for_value(lambda: request_status(site)[1]["model_id"] == model_id, False, START_TIMEOUT_S)
+
+    def has_new_model_id() -> bool:  # the server exits too, so a request may be refused
+        return request_status(site)[1].get("model_id", model_id) != model_id
+
+    wait_for_value(has_new_model_id, True, START_TIMEOUT_S)
     wait_until_joint(site)
 
 
