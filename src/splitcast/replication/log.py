@@ -90,7 +90,7 @@ class Log:
         self._is_admission_started = False  # by this process
         self._entries = entries
         self.commit_index = self.durable_commit_index = commit_index
-        self.configuration = self.find_configuration(commit_index)
+        self.configuration = self._apply_changes(base.configuration, base.index + 1, commit_index)
         self.committed_group_index, self.committed_group = self.find_group(commit_index)
         self.byte_count = sum(entry.count_retained_bytes() for entry in entries)
         uncommitted = self.list_entries(commit_index + 1, self.last_index)
@@ -165,7 +165,14 @@ class Log:
         return self._entries[first_index - self.base.index - 1 : last_index - self.base.index]
 
     def find_configuration(self, last_index: int) -> Configuration:
-        configuration, first_index = self.base.configuration, self.base.index + 1
+        """From the commit index on, the cost does not grow with the committed entries."""
+        if last_index >= self.commit_index:
+            return self._apply_changes(self.configuration, self.commit_index + 1, last_index)
+        return self._apply_changes(self.base.configuration, self.base.index + 1, last_index)
+
+    def _apply_changes(
+        self, configuration: Configuration, first_index: int, last_index: int
+    ) -> Configuration:
         for index, entry in enumerate(self.list_entries(first_index, last_index), first_index):
             if entry.change:
                 configuration = apply_change(configuration, entry.change, (entry.epoch, index))
