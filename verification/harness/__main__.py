@@ -43,7 +43,7 @@ def parse_scenario(text: str) -> tuple[str, float]:
     "--values",
     "checks_values",
     is_flag=True,
-    help="Send a dirty feed, and recompute responses from the disks.",
+    help="Send a dirty feed, and recompute responses from the disks. Excludes stall*.",
 )
 @click.option("--peer-budget", default=50_000, help="Bytes per second and site.")
 @click.option("--history-days", default=28)
@@ -67,6 +67,9 @@ def main(directory: Path, scenarios, **fields) -> None:
     if directory.exists():
         raise click.UsageError(f"{directory} already exists; choose a new directory")
     available = REPLICA_SCENARIOS if fields["is_replicated"] else SCENARIOS
+    if fields["checks_values"]:
+        # Opening a store on a frozen volume blocks with the GIL held, so nothing would thaw it.
+        available = {name: each for name, each in available.items() if not name.startswith("stall")}
     scenarios = scenarios or [parse_scenario(name) for name in available]
     if unsupported := {name for name, _ in scenarios} - available.keys():
         raise click.UsageError(f"{min(unsupported)} is not one of {', '.join(available)}")
