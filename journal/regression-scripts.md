@@ -31,6 +31,9 @@ The first run was on `c227804e`, with only the support files and two paths adapt
 adapted, or run unchanged on 0.6.0. The passing scripts whose support file had changed were run again in their original form, to tell the
 first two verdicts apart.
 
+The second run had the whole patch. It ran 44 scripts of the store on `4dc41899`, and the other 143 on `85fc0be4`, with up to 14 jobs. 172 scripts exited with 0:
+the 169 above, the one that had failed once, and the two scripts of periods, whose trigger the patch removes. The other 15 failed as the table below says.
+
 Only each script's default variant ran. The variants that options select, `--control` and the load scripts did not.
 
 ## Scripts that do not pass
@@ -54,7 +57,7 @@ Only each script's default variant ran. The variants that options select, `--con
 | known/ks2_image_before_member_change | Set-up | The export of the old image is refused. See `test_image_from_before_the_first_replica_confirms_nothing`. |
 | known/ks22_suspended_command | Set-up | No suspension of the import blocks a post. See `test_suspended_import_does_not_block_the_feed`. |
 | storage/retention_and_restore | Set-up | `site backup` reports the flipped key. See `test_expiry_key_deletes_no_imported_reading`. Its other case, `restored_expired`, passes with `force-recovery`. |
-| record/failed_rotation_revokes_all_tokens | Failed once | Adapted to read `.shared/`. In the first run its command started too slowly to reach the trainer within the last lease, so the set-up failed. It passed later. |
+| record/failed_rotation_revokes_all_tokens | Failed once | Adapted to read `.shared/`. In the first run its command started too slowly to reach the trainer within the last lease, so the set-up failed. It passed in both later runs. |
 
 The tests of periods are less strict than those two scripts by design: a posted row that states no period is stored as a whole interval,
 so a half or a five-minute total can be stored as one minute's flow. `test_post_whose_spacing_contradicts_the_interval_is_rejected` demands that nothing is
