@@ -127,6 +127,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [The national load, and a generator that keeps up with it](national-load.md)
 - [The regression scripts on release 0.7.0](regression-scripts.md)
 - [The promise checks](promise-check.md)
+- [The promise check of 0.7.0](promise-check-0.7.0.md)
 - [Tables of the promise check at `7363543` and `206f72f`](promise-check-tables.md)
 - [Checking the promises on real machines](real-machine-verification.md)
 
