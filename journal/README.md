@@ -67,6 +67,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 
 - [The backtest: fair controls, parallel runs and what it found](backtest.md)
 - [Controls, slices and member cases of the backtest](controls.md)
+- [Backtests with dead detectors and wrong readings](input-faults.md)
 - [The pretrained model against release 0.3.0](accuracy-against-0.3.0.md)
 
 ## Screening
@@ -92,7 +93,6 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [Reversible data](reversible-data.md)
 - [Write stamps](write-stamps.md)
 - [Undo by request, and keys that only deduplicate](undo-by-request.md)
-- [Log entries that a store cannot apply](unapplied-entries.md)
 - [What a restore may change](restore-consent.md), replaced by [a rule](restore-fills-gaps.md)
 - [A restore fills gaps](restore-fills-gaps.md)
 - [Only the operator ends a loss report](loss-reports.md)
@@ -109,6 +109,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [A replicated site's documents change only by command](documents-by-command.md)
 - [Each replica has its own key](replica-keys.md)
 - [Merging a log that a rollback has made diverge](rollback-merge.md)
+- [Log entries that a store cannot apply](unapplied-entries.md)
 - [Checking replicated sites from outside](replica-verification.md)
 
 ## Membership and regions
@@ -124,11 +125,11 @@ An entry describes the code and the paths of its time. [The package layout](pack
 
 - [The simulator, and what it found](simulator.md)
 - [Checking P6 and P7 from outside, on one machine](fault-harness.md)
-- [The national load, and a generator that keeps up with it](national-load.md)
 - [The regression scripts on release 0.7.0](regression-scripts.md)
+- [The national load, and a generator that keeps up with it](national-load.md)
 - [The promise checks](promise-check.md)
-- [The promise check of 0.7.0](promise-check-0.7.0.md)
 - [Tables of the promise check at `7363543` and `206f72f`](promise-check-tables.md)
+- [The promise check of 0.7.0](promise-check-0.7.0.md)
 - [Checking the promises on real machines](real-machine-verification.md)
 
 ## Releases

@@ -1,7 +1,7 @@
 # The national load, and a generator that keeps up with it
 
 The reference load has 400 equal sites, so it shows nothing of what a hub or a large site costs. `--national` is the yardstick for that work;
-docs/testing.md defines it. **Every figure here is from a busy 32-core machine** (load average 20 to 110), so latencies and start times are
+docs/testing.md defines it. **Apart from the section on 400 sites, every figure here is from a busy 32-core machine** (load average 20 to 110), so latencies and start times are
 upper bounds. Counts and CPU times say more.
 
 ## How the product fails it
@@ -27,8 +27,34 @@ and the clients 2 (4 and 2 in the second column, and no limit in the first).
 - Even a tiny region fails one row, since `site update --detectors` only edits the card. The first column shows that every other row can pass.
 - A twentieth of the load already fails on the hub's neighbors, updates and freshness.
 - The hub of 5,000 detectors competed with 99 other sites for 6 busy cores, so its start says little about an idle machine.
-- 400 sites with `--size 0.25` were stopped when they reached 41 GB, at the end of their start. **No run has measured 150 neighbors, or the full scale.**
+- 400 sites with `--size 0.25` were stopped when they reached 41 GB, at the end of their start. **No run has measured the full scale.**
 - The hard limit of file descriptors was 20,000 and could not be raised. One server process cannot hold 20,000 connections there.
+
+## 400 sites, with a tenth of the large sites' detectors
+
+```sh
+python -m benchmarks.reference_load --national --size 0.1 --site-cpus 0-15 --client-cpus 16-27 --start-cpus 0-31 --duration 75 --start-timeout 120 --idle 5
+```
+
+These are three runs of c227804e on an idle machine with 32 cores, at 100,000 requests/s. The hub has 2,000 detectors and 150 neighbors.
+Even this fails nearly every row, so the size of the hub is not the only obstacle. No profile was taken.
+
+| | Limit | Runs |
+|---|---|---|
+| p99 | 10 ms | 2,680, 2,585, 2,395 ms |
+| Errors | 0.01% | 4.6, 6.1, 8.1% |
+| Updates of the slowest site | 95% | 1.3, 0, 0% |
+| Neighbors used: all; worst site | 97%; 90% | 27, 28, 22%; 2.2, 0.7, 0.2% |
+| Batches a minute: worst edge; worst detector | 12 | 0, 0, 0; 0.9, 0, 0 |
+| Acknowledgment to forecast | 2 s | Over 10 s |
+| The hub's open connections, minimum | | 19, 12, 0.2% |
+| Failed posts | | 774, 376, 633 |
+| Sites that do not serve at the end | 0 | 0, 1, 0 |
+| Violations of P1 to P6 | 0 | 0 |
+| Cores used, of 16 | | 13.9, 14.2, 14.1 |
+
+The generator submitted 4.2, 2.3 and 3.9% of its requests over 1 ms late, so it failed its own check, although its busiest process used 76% of a
+core at most. The cause is unknown; the hub's reconnecting clients are a guess. It must pass before a run of the product can count.
 
 ## Ways in which the benchmark could have flattered
 
