@@ -24,6 +24,7 @@ before the trainer fails. If no replica has applied the entry, `replica recover 
 
 Limits:
 
+- The operator must choose the replica for that recovery by the entries that they name ([GL1](bugs/bug-gl1-recovery-omits-confirmed-undo.md)).
 - Unapplied posts are still applied, since a feed may be posting when a site is stopped. Their readings are the same, but each is a change of its own.
 - The problem is `replica_disk_failed`, with the real cause and remedy in its message.
 - A site whose replicas were all killed in the middle of an undo needs that recovery, and must add its other replicas again.

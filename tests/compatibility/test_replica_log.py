@@ -95,6 +95,8 @@ def test_undo_that_no_replica_has_applied_stops_the_stores_until_a_recovery(tmp_
         for replica in replicas:
             stack.enter_context(start_command("site", "run", replica.directory))
         wait_until(lambda: "--accept-loss" in str(get_status(first)))
+        # A recovery at a replica that has applied less would omit confirmed commands too.
+        assert "the one that names the highest log entry" in str(get_status(first))
         assert run_command("site", "export", first.directory, check=False).returncode
     refused = run_command("replica", "recover", first.directory, "--yes", check=False)
     assert refused.returncode and "--accept-loss" in refused.stderr

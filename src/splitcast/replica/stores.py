@@ -223,9 +223,11 @@ def _apply_operation(readings: ReadingStore, data: bytes, index: int, skips_earl
                 return b""
             raise StorageError(
                 f"log entry {index} is an undo, redo or restore that only an earlier release can "
-                "apply; start all replicas, so that this one gets the stores of one that has "
-                "applied it. If none has, stop them, run `replica recover --accept-loss` on one, "
-                "and repeat that command"
+                "apply; start all replicas, so that this one gets the stores of a voter that has "
+                "applied it. If this error persists, run `site doctor` on each, and stop all. Run "
+                "`replica recover --yes --accept-loss` on one without this error, or else on the "
+                "one that names the highest log entry, since any other omits confirmed commands. "
+                "Then repeat the interrupted command, if there was one"
             )
         return msgpack.encode(readings.apply_operation(decode_operation(data), index))
     except (StorageError, StoreRemovedError, OSError, MemoryError):
