@@ -62,6 +62,9 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [Training policy](model-training-policy.md)
 - [Speed, congestion, and a longer pretraining](model-congestion.md)
 - [Leakage: the attack, and the choice of pooling and noise](leakage.md)
+- [A learned reliability of readings](reading-reliability.md)
+- [Slots with dead detectors, and what differencing reveals](slots-with-dead-detectors.md)
+- [Few trained slots against frozen correlated groups](slot-count.md)
 
 ## Backtest
 

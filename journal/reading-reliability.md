@@ -1,0 +1,126 @@
+# A learned reliability of readings
+
+State: experiment. Nothing here is in `src/`. The scripts are in
+[experiments/faulty_detectors](experiments/faulty_detectors/) and run on commit d32a44a2, before the packages moved.
+
+## Problem
+With 10% of the readings plausibly wrong, the error rises by 25 to 63%. An earlier probe recovered most of that, but cost 8% at
+PEMS08's congested detectors. The targets: `corrupt` within 6% of clean, `distorted` within 14%, and on clean data a cost of at most
+0.2% overall and 1% at congested detectors.
+
+## Protocol
+**Every figure comes from a cheap protocol, not from `splitcast evaluate`.** It runs the product's own screening and forecaster with the
+shipped weights, without updates and without the pass for speed, at about 300 origins of one span. Ownership is interleaved, and labels that copy the
+previous week are omitted. A figure is the MAE in percent above that of the clean data without a classifier. A seed draws the faults.
+Each classifier was trained once. With 3,000 updates first, METR-LA's `corrupt` is 40.6 without and 3.7 with the classifier; the protocol gives 38.0 and 3.8.
+
+The design was chosen on the middle span, so that span's figures are optimistic. The last span was run after the choice.
+
+```sh
+export DATA_DIRECTORY=... WORK_DIRECTORY=... PYTHONPATH=$PWD      # also needs PyTorch and SciPy
+python -m pretraining collect SOURCES $WORK_DIRECTORY/corpus.zip
+cd journal/experiments/faulty_detectors
+python reliability_episodes.py 0 1 && python reliability_episodes.py 1 300
+python reliability_training.py large width=48 steps=10000         # about 7 CPU minutes
+python reliability_evaluation.py last PEMS04 0 mature,corrupt,distorted none,large:use=hybrid:site=0.4:prior=2:hours=30
+```
+
+## Design
+- **Network.** One LSTM of width 48 per detector, with 26,260 weights. It reads 53 causal features: the deviation from the median of earlier days, its jump,
+  the same of the best correlated detectors, flow / (speed * occupancy), long-term statistics, and whether two detectors fit each other's profiles. One row takes 0.22 ms
+  of CPU for 50 detectors and 1.9 ms for 1,000, in NumPy on a busy machine. The features' live cost is unmeasured, and the one for swaps is quadratic.
+- **Pretraining.** Only the model card's sources. The faults are exactly the five kinds of `corrupt`. The negatives are the real jams, and added incidents, storms, closures,
+  errors of the other quantities, and changes of flow together with occupancy. Half of the PEMS03 and PEMS07 episodes get an invented speed and occupancy.
+- **Loss.** Each reading is weighted by what a wrong decision would cost, and a true one in a jam or an event 4 times more.
+- **Use** (`hybrid`). From a probability of 0.2 to 0.8, the reading moves toward the network's estimate of the true value. Above that it counts as missing. This precedes screening.
+- **Three rules.** `site=0.4`: nothing is discounted in a row in which over 40% of the site is doubted. `prior=2`: the odds are multiplied by the square of
+  (the site's doubted share of the last week / 5%), at most 1. `hours=30`: a doubt that has filled three quarters of 30 hours is dropped.
+
+## Result on the last span
+
+| | Target | METR-LA | AMSTERDAM | PEMS04 | PEMS08 |
+|---|---|---|---|---|---|
+| `corrupt` without the classifier, seed 0 | | 38.0 | 45.2 | 41.9 | 60.0 |
+| ... with it, seeds 0, 1, 2 | 6 | 3.8, 3.9, 4.5 | 2.1, 2.4, 3.3 | **6.1, 6.3**, 5.5 | **10.1, 9.0, 8.9** |
+| `distorted` without it, seed 0 | | 41.5 | 62.9 | 25.4 | 34.1 |
+| ... with it | 14 | 7.1, 8.3, 7.5 | 6.2, 6.5, 6.0 | 5.5, 5.7, 5.6 | 8.6, 8.9, 10.1 |
+| Clean: all labels | 0.2 | 0.00 | 0.00 | **0.67** | **2.10** |
+| Clean: congested detectors | 1 | 0.00 | 0.00 | 0.13 | -0.09 |
+| Clean: consistent labels (see below) | | | | 0.14 | 0.52 |
+| `local` with the classifier, against its own clean error, seed 0: `corrupt`; `distorted` | | 3.9; 6.8 | | 6.0; 5.4 | |
+
+Bold figures miss the target. The 80% interval covers 80 to 85% of the labels of wrong detectors, against 51 to 62% without the classifier.
+
+## The "clean" flows have real faults
+On the middle span the clean cost is larger: 4.6 on PEMS08, and 0.28 on PEMS04. Plots of the detectors that cost most show flows that are stuck for 36 hours,
+or that jump to twice their level for days. The classifier doubts them, and the labels have the same faults, so the score rewards following them.
+Ten of PEMS08's 170 detectors had 83% of the doubted deviation. A label is **consistent** if the hour's flow / (speed * occupancy) is within 25% of the detector's median,
+which needs no classifier and keeps 90 to 93% of the labels. On those, the middle span's costs are 1.35 and 0.08.
+
+Discounting nothing until a site's doubted share reaches 4% (`gate=0.04`, in place of `prior` and `hours`) makes the middle span's clean cost 0.00 on both. It only recognizes the
+benchmark's 10%: a fleet with fewer faults would get no help, and PEMS08's `corrupt` is 13.4. I rejected it.
+
+## Options, middle span, seed 0
+Cells are clean (congested) / `corrupt` / `distorted`.
+
+| Training, on METR-LA, as a mask with `site=0.4` | Errors | Real unusual jams that are doubted |
+|---|---|---|
+| No classifier | 0 (0) / 34.6 / 48.6 | |
+| A mask of exactly the wrong readings | 0 (0) / 2.0 / 2.4 | |
+| Width 32, 3,000 steps, plain cross entropy, real jams only | 0.61 (2.57) / 4.4 / 6.8 | 10.1% |
+| + added events, and weights by cost | 0.52 (1.80) / 4.8 / 7.5 | 5.8% |
+| + jams and events 4 times | 0.22 (0.67) / 5.1 / 7.2 | 2.3% |
+| + width 48, 10,000 steps | 0.16 (0.25) / 4.1 / 9.2 | 2.0% |
+
+An unusual jam is a congested reading where the profile is above about 85% of the free-flow speed. Longer training lowers `corrupt` and raises `distorted`.
+
+| Use of the last classifier | METR-LA | AMSTERDAM | PEMS04 | PEMS08 |
+|---|---|---|---|---|
+| Mask above 0.5 | 0.16 (0.25) / 4.1 / 9.2 | -0.03 (-0.03) / 2.4 / 6.1 | 1.06 (0.36) | 9.3 (-0.01) |
+| Weight only (`shrink`) | 0.43 (0.97) / 4.0 / 7.6 | -0.01 (-0.01) / 2.4 / 4.1 | | |
+| `hybrid` | 0.41 (0.91) / 4.0 / 8.2 | -0.01 (-0.01) / 2.0 / 4.6 | | |
+| Mask, `prior=1` | | | 0.70 (0.01) | 8.7 (0.01) |
+| Mask, `prior=2`, `hours=30` | | | 0.25 (-0.01) | 4.3 (-0.02) |
+| **`hybrid`, `prior=2`, `hours=30`** | 0.00 (0.00) / 4.4 / 8.8 | `distorted` 4.6 | 0.28 (-0.05) / 4.7 / 4.9 | 4.6 (-0.06) / 9.3 / 9.7 |
+| ... with flows only | | | 0.14 (0.00) / 5.4 / 8.7 | |
+| 1% wrong readings: no classifier; `prior=2`; `prior=1` | 3.0; 0.7; 0.5 | | 3.9; 0.8; 0.9 | |
+
+The weight gains up to 2 points on `distorted` over a mask, and costs more on clean data. Alone it makes the interval too narrow, which then covers 72 to 76% at wrong detectors.
+The zeros on clean speeds come from the prior. At a site with many faults the prior is 1, so its healthy detectors pay about the cost of the row `hybrid`.
+
+## True events
+`reliability_events.py` adds events of 90 minutes to the clean middle span. Cells are the share of their readings that is doubted.
+
+| | PEMS04 | PEMS08 | METR-LA | AMSTERDAM |
+|---|---|---|---|---|
+| The target alone drops at a whole site: classifier alone; all rules | 84%; 0% | 85%; 0% | 0.2%; 0% | 0%; 0% |
+| Instant incident at 3 linked detectors: the same | 0.4%; 0.3% | 2.0%; 1.7% | **86%**; 0.5% | **55%**; 1.5% |
+| Closure of 3 linked detectors: the same | 13%; 0.6% | 10%; 10% | | |
+
+- **An instant drop of speed to 35% looks like a halved sensor.** Only the prior protects it, so a site with many faults discounts it. Real jams are rougher, and 2% of their readings are doubted.
+  Trusting every low speed beside a congested detector (`queues=0`) lowers the 86% to 22%, and raises METR-LA's `corrupt` from 4.4 to 10.8.
+- These closures have no speed, while the fault `zero` sets it to 0, which may be what separates them. Leaving all zeros to today's rules (`zeros=0`) raises PEMS04's `corrupt` from 4.7 to 9.3.
+
+## What neighbors add: next to nothing
+The classifier reads the two best correlated slots in half of its training sequences. These are a stand-in for the first learned channel, with the product's groups and rounding.
+
+| Average precision, without / with slots | METR-LA | AMSTERDAM | PEMS04 | PEMS08 |
+|---|---|---|---|---|
+| `corrupt` | 0.920 / 0.922 | 0.955 / 0.956 | 0.966 / 0.966 | 0.938 / 0.939 |
+| `distorted` | 0.782 / 0.785 | 0.902 / 0.906 | 0.854 / 0.853 | 0.787 / 0.786 |
+
+With slots, fewer real unusual jams are doubted under `corrupt`: 3.7% instead of 4.3% on METR-LA, and 0.2% instead of 0.3% on AMSTERDAM. Sites of 3 detectors are unmeasured.
+
+## What failed
+The first two versions of the episodes are not kept. As masks of width 32 without rules, the three versions cost 20.4, 13.5 and 10.2 on clean PEMS08; the last two cost 2.4 and 1.4 on PEMS04.
+- The first counted a flow that changes together with its occupancy as a fault, and had no long-term statistics.
+- The second swapped detectors across sites, so that the partner was invisible and any change of level looked like a swap.
+- Raising the threshold by 1.5 logits, with the weight, only took the second from 13.5 to 12.0, because the classifier is sure of the real faults.
+- Without the LSTM, the first version's training loss was 0.248 instead of 0.158.
+
+## Recommendation
+Build this design, from the site's own readings only, so that screening stays independent of the neighbors. Rank and flag by the probability before the three rules, and
+discount by the one after them. State the clean target for flows on consistent labels; PEMS08 misses it even there. Keep today's rules for shifts and closures.
+The LSTM's state has to be saved per day, as screening's is, so that a correction can be screened again.
+
+Not measured: `benchmarks.dirty_feed`, the onset AP, LUZERN, other intervals, sites with under 14 days of readings, an interval that covers both outcomes, and which screening rules could be deleted.

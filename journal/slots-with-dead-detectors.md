@@ -1,0 +1,107 @@
+# Slots with dead detectors, and what differencing reveals
+
+State: experiment. Nothing here is in `src/`. The scripts are in
+[experiments/faulty_detectors](experiments/faulty_detectors/) and run on commit d32a44a2, before the packages moved.
+
+## Problem
+One dead member zeroes a group of 3, so under `evaluate --case faulty` only 36 to 40% of the slots are live. Groups that adapt to the live
+detectors would fix that, but two different means over the same row can be subtracted. Leakage must not rise.
+
+## Protocol
+**Every figure comes from a cheap protocol, not from `splitcast evaluate` or `splitcast leakage`.** The product's screening, features and trunk are run once and cached.
+The encoder and both members run in PyTorch from the shipped weights, for 1,000 updates of 12 rows out of 2,400, and are then frozen and scored at about 400 origins.
+The members are averaged, and gradients are not delayed, rounded, clipped or withheld. Nothing was pretrained again, which favors today's groups.
+On the clean last span, `joint` gains 1.2, 1.6 and 0.2% over `local` on METR-LA, AMSTERDAM and PEMS04. The full backtest has 1.1, 1.7 and 0.2%.
+
+```sh
+python slot_cache.py last METR-LA 0 faulty      # after the setup in reading-reliability.md
+python slot_training.py last METR-LA 0 faulty groups=road,groups=correlated:slots=4:pooling=2:dead=1
+python slot_leakage.py last METR-LA 0 faulty groups=road,groups=correlated:slots=4:pooling=2:dead=1
+```
+
+The attacker knows the encoder, the pooling weights of every message and 3,000 earlier rows. It conditions a Gaussian on every version of three consecutive rows
+that it received. **Leakage** is the percentage of its unaided MAE that the messages remove, at 250 rows of 2 sites. Sending single detectors gives 33 (METR-LA), 38 (AMSTERDAM) and 58 (PEMS04).
+
+| Scenario | What the neighbor receives |
+|---|---|
+| Clean, dead | One version of each row, without or with the dead detectors of `faulty` |
+| Dropout | A detector stops after the row. Only it is scored. |
+| Late | A detector is missing in the live message, and present when the row is replayed for training. Only it is scored. |
+| Simulated | 8 replays of the row, each with 25% of the detectors hidden at random |
+| Changing | The row is replayed under 4 successive groupings or trained poolings. |
+| Colluding | The messages of all neighbors |
+
+The attack is linear and reads only the learned channels: **the expectations and the gradients are not attacked.** Dropout and late score under 2,000 readings.
+Two trainings of the encoder with the same groups differed by up to 5 points on AMSTERDAM. On that network's last span the attack is weak, and can lose to no attack.
+
+## Leakage
+Middle span, seed 0. Cells are METR-LA / AMSTERDAM / PEMS04. In every rule, a slot is zero unless it pools 3 live detectors.
+
+| Rule | Clean | Dead | Dropout | Late | Simulated | Changing |
+|---|---|---|---|---|---|---|
+| Today: fixed road groups of 3 | 12 / 32 / 15 | 11 / 25 / 9 | 12 / 24 / 11 | 16 / 25 / 20 | 18 / 33 / 27 | |
+| `substitute` the nearest live detector | 12 / 29 / 16 | 15 / 31 / 21 | 20 / 31 / 26 | 28 / 33 / 45 | 31 / 34 / 53 | |
+| `regroup` the live ones in each row | 11 / 27 / 15 | 12 / 26 / 15 | 14 / 25 / 18 | 22 / 28 / 35 | 29 / 31 / 49 | |
+| `merge` fixed pairs of groups | 12 / 27 / - | 9 / 23 / - | 11 / 21 / - | 23 / 24 / - | 27 / 30 / - | |
+| Fixed road groups of 6 | 6 / 19 / - | 8 / 21 / - | 10 / 21 / - | 20 / 24 / - | 22 / 27 / - | |
+| Fixed correlated groups of 6 | 6 / 19 / 7 | 8 / 20 / 9 | 8 / 18 / 10 | 24 / 25 / 32 | 25 / 27 / 42 | 16 / 23 / 28 |
+| 4 slots, trained per edge | 2 / 6 / 4 | 4 / 8 / 5 | 4 / 6 / 8 | 12 / 11 / 23 | 12 / 18 / 22 | 4 / 11 / 8 |
+
+Last span, means of seeds 0 to 2, with encoders that were trained on clean data; the last row's was trained on `faulty`. Bold cells are above today's.
+
+| Rule | Clean | Dead | Dropout | Changing | Colluding | Late |
+|---|---|---|---|---|---|---|
+| Today | 11.4 / 14.7 / 17.8 | 7.4 / 7.7 / 10.1 | 8.8 / 7.9 / 9.1 | As clean | As clean | 13 / 9 / 14 |
+| Correlated groups of 6 | 5.8 / 6.8 / 9.7 | 6.9 / 6.6 / **12.6** | **10.2 / 9.0 / 11.7** | **16.6** / 10.6 / **31.6** | As clean | **25 / 12 / 35** |
+| Correlated groups of 8 | 4.3 / 1.8 / 7.4 | 6.4 / 3.3 / **10.5** | **10.9** / 4.8 / **12.6** | **16.0** / 6.4 / **24.1** | As clean | **26 / 10 / 37** |
+| 4 slots, trained per edge | 2.8 / -2.9 / 4.9 | 4.5 / -1.6 / 7.8 | 6.5 / -1.4 / 6.9 | 5.5 / -0.2 / 9.4 | 10.0 / 5.3 / **19.2** | **18** / 3 / **23** |
+| 4 slots, trained, the same for all edges | 3.5 / 0.4 / 4.6 | 4.8 / 0.3 / 7.0 | 7.9 / 1.1 / 8.6 | 6.0 / 2.4 / 8.7 | As clean | **20** / 4 / **24** |
+
+- **Several versions of one row leak far more than a change from row to row.** The probes hid detectors in the rows that are also sent. Together with `substitute`, that nearly equals sending single detectors.
+- **Today's rule has this weakness too,** because some groups have 4 or 5 members. A late reading raises its leakage by 1 to 6 points on the last span.
+- I expected groups of 6 to be safe, and the middle span nearly agreed. The last span did not: the slots that today's rule withholds are a part of its privacy.
+
+## Error
+Percent below today's under `faulty`: all detectors (dead ones). `dead=1` hides 25% of the detectors in half of the receiver's training rows, and keeps their labels.
+The sent embeddings never have those simulated faults. Every row but the first has `dead=1`.
+
+| Middle span, seed 0 | METR-LA | AMSTERDAM | PEMS04 |
+|---|---|---|---|
+| `local` without `dead=1` | -1.3 (-2.5) | -2.4 (-4.7) | |
+| `local` | -0.7 (-1.0) | -1.8 (-2.8) | -0.5 (-0.8) |
+| Today's groups | 0.4 (1.0) | 0.3 (0.7) | 0.5 (1.4) |
+| `substitute` | 1.5 (3.0) | 1.5 (2.9) | 0.3 (0.7) |
+| `regroup` | 1.3 (2.7) | 1.0 (2.0) | 0.5 (1.3) |
+| `merge` | 1.1 (2.4) | 1.0 (1.7) | 0.5 (1.2) |
+| Road groups of 6 | 0.8 (1.9) | 0.9 (1.6) | 0.4 (0.9) |
+| Correlated groups of 3 | 0.4 (0.9) | 0.2 (0.9) | 0.6 (1.4) |
+| ... of 5 | 1.2 (2.2) | 0.9 (1.8) | |
+| ... of 6 | 1.6 (3.1) | 1.1 (2.0) | 0.5 (1.2) |
+| ... of 8 | 1.1 (2.3) | 0.9 (1.9) | 0.5 (1.2) |
+| 4 correlated groups | 0.9 (1.7) | 0.7 (1.6) | 0.5 (1.1) |
+| 4 slots, trained per edge | 1.4 (2.5) | 0.9 (1.9) | 0.4 (1.0) |
+| Single detectors | 2.2 (4.0) | 1.6 (2.9) | 0.5 (1.2) |
+
+| Last span, seeds 0 to 2 | METR-LA | AMSTERDAM | PEMS04 | PEMS08 | Mean | Live slots |
+|---|---|---|---|---|---|---|
+| Target | | | | | 1.2 (2.5) | 85% |
+| `local` | -0.9 (-1.4) | -0.9 (-0.8) | -0.3 (-0.5) | -0.2 (-0.4) | | |
+| Correlated groups of 6 | 1.4 (2.4) | 1.2 (2.6) | 0.5 (1.3) | 0.6 (1.5) | 0.9 (1.9) | 74-85% |
+| Correlated groups of 8 | 1.1 (1.9) | 1.0 (2.4) | 0.4 (1.1) | 0.6 (1.4) | 0.8 (1.7) | 83-94% |
+| 4 slots, trained per edge | 1.2 (2.1) | 1.1 (2.1) | 0.6 (1.3) | 0.6 (1.5) | 0.9 (1.8) | 87-96% |
+| 4 slots, trained, the same for all edges | 1.1 (1.9) | 1.1 (2.1) | 0.6 (1.3) | 0.6 (1.4) | 0.9 (1.7) | 87-96% |
+| ... its lowest and highest seed | 0.9, 1.4 | 0.8, 1.5 | 0.4, 0.8 | 0.3, 0.9 | | |
+| Single detectors | 2.1 (3.7) | 1.4 (3.1) | 0.8 (1.8) | 0.4 (1.1) | 1.2 (2.4) | |
+
+**The error target is missed, and even single detectors barely reach it.** Of their gain over `local`, the shared 4 slots get 66% on METR-LA, and 84% or more elsewhere.
+On PEMS04, all of the middle span's gain is from `dead=1`. The trunk and the frozen member have seen few dead detectors, so pretraining with them is the next trial.
+
+## Recommendation
+1. Hide detectors in the receiver's training rows. It changes no embedding, and `local` gains as much from it.
+2. Send 4 slots whose pooling is trained by the returned gradients and is the same for all neighbors, with no weight above 1/3. See [the slot count](slot-count.md).
+   I added this design after seeing the last span, so confirm it on other data.
+3. **Pool each row from one set of live detectors only:** record the set when the row is first sent, and use it in every replay. Never send simulated detector faults.
+   That removes the scenarios late and simulated by construction. The shared 4 slots leak less than today in all the others. Without this rule they leak more. Its cost in error is unmeasured.
+4. Do not ship `substitute` or `regroup`, and never replay a row under a second partition.
+
+Before shipping, attack the expectations and the gradients, and add the nonlinear attack. The interval's coverage on dead detectors, new members and sites of under 40 detectors are unmeasured.
