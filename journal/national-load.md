@@ -1,7 +1,7 @@
 # The national load, and a generator that keeps up with it
 
 The reference load has 400 equal sites, so it shows nothing of what a hub or a large site costs. `--national` is the yardstick for that work;
-docs/testing.md defines it. **Apart from the section on 400 sites, every figure here is from a busy 32-core machine** (load average 20 to 110), so latencies and start times are
+docs/testing.md defines it. **Apart from the two sections on 400 sites, every figure here is from a busy 32-core machine** (load average 20 to 110), so latencies and start times are
 upper bounds. Counts and CPU times say more.
 
 ## How the product fails it
@@ -27,8 +27,28 @@ and the clients 2 (4 and 2 in the second column, and no limit in the first).
 - Even a tiny region fails one row, since `site update --detectors` only edits the card. The first column shows that every other row can pass.
 - A twentieth of the load already fails on the hub's neighbors, updates and freshness.
 - The hub of 5,000 detectors competed with 99 other sites for 6 busy cores, so its start says little about an idle machine.
-- 400 sites with `--size 0.25` were stopped when they reached 41 GB, at the end of their start. **No run has measured the full scale.**
+- 400 sites with `--size 0.25` were stopped when they reached 41 GB, at the end of their start.
 - The hard limit of file descriptors was 20,000 and could not be raised. One server process cannot hold 20,000 connections there.
+
+## 400 sites, at full scale
+
+```sh
+python -m benchmarks.reference_load --national --site-cpus 0-15 --client-cpus 16-27 --start-cpus 0-29 --duration 75 --start-timeout 150 --idle 5
+```
+
+This is one run of 8218cee5, on 30 otherwise idle cores. It took 8 minutes and 70 GB. **The hub never served:** its worker was killed during its start,
+with the site at 25 GB. So every row that includes the hub fails, and the others show a region without it.
+
+| | Limit | Run |
+|---|---|---|
+| p99; errors | 10 ms; 0.01% | 2,042 ms; 15.5% of 7,498,051 requests |
+| Neighbors used | 97% | 77% |
+| Updates of all sites; gradients applied | | 677 of 800 a second; 84% |
+| Failed posts | | 6,861 of 7,385 |
+| A city's 6 hours, until stored | | 28 s |
+| Violations of P1 to P6 | 0 | 0 |
+| Cores used, of 16; by the servers; without requests | | 13.8; 7.6; 6.5 |
+| Requests that the generator submitted late | 0.5% | 0.9% |
 
 ## 400 sites, with a tenth of the large sites' detectors
 
