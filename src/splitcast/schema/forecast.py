@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from splitcast.schema.arrays import Integers
 from splitcast.schema.forecast_schema import Mode
 from splitcast.schema.quantities import DECIMAL_COUNTS, Quantity
 
@@ -31,6 +32,8 @@ class Forecast:
     upper: NDArray[np.float32] | None = None
     speed: NDArray[np.float32] | None = None  # None if the readings have no speed
     congestion: NDArray[np.float32] | None = None  # its probability; None without speeds
+    # The rows of each group of detectors whose values change together. Empty means any grouping.
+    block_rows: tuple[Integers, ...] = ()
 
     def get_decimal_count(self, field_name: str) -> int:
         """Return the precision at which the API and the archive have an array field."""
