@@ -145,15 +145,16 @@ def test_query_at_a_follower_has_what_it_has_only_just_applied(site):
     with closing(ReadingStore(Path(follower.directory) / "state", 60)) as store:
         for flow in range(20, 26):
             version, timestamp = store.get_version(), int(time.time()) // 60 * 60 - 60
-            rows = "".join(f"{timestamp - 60 * index},a0,{flow}\n" for index in range(8))
-            body = f"timestamp,detector_id,flow\n{rows}"  # the answer is a mean of 5 minutes
+            # Any 5 consecutive minutes have the mean `flow`. Equal values would be masked as stuck.
+            rows = (f"{timestamp - 60 * age},a0,{flow + age % 5 - 2}\n" for age in range(8))
+            body = "timestamp,detector_id,flow\n" + "".join(rows)
             post = partial(send_request, trainer, "/v1/readings", body, "text/csv")
             wait_until(lambda post=post: post().status == 200)
             wait_until(lambda version=version: store.get_version() > version)
             query = partial(send_request, follower, "/v1/actuals", token=follower.operator_token)
             answers[flow] = wait_until(lambda query=query: query().json().get("actuals"))["a0"]
     assert any(answers.values())  # None is possible while the origin moves
-    assert all(answer in (flow, None) for flow, answer in answers.items())
+    assert all(answer in (flow, None) for flow, answer in answers.items()), answers
 
 
 def test_trainer_loads_a_followers_post_without_the_maintenance_delay(tmp_path, monkeypatch):
