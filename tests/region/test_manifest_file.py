@@ -20,7 +20,7 @@ def test_round_trip_preserves_user_text(manifest, tmp_path):
 @pytest.mark.parametrize(
     ("old", "new", "message"),
     [
-        ("format_version = 1", "format_version = 2\nadded = 1", "has format_version 2"),
+        ("format_version = 2", "format_version = 3\nadded = 1", "has format_version 3"),
         ("seed = 1", "seed = 1\nsede = 2", "unknown field `sede`"),
         ("seed = 1", "seed = ", r"at line \d+"),
         ("interval_s = 60", "interval_s = 420", "interval_s is 420"),

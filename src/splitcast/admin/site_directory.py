@@ -14,7 +14,7 @@ from splitcast.region.certificates import (
     read_certificate,
 )
 from splitcast.region.manifest_file import validate_host, validate_site
-from splitcast.region.membership import CARD_FILE, SiteCard, read_card
+from splitcast.region.membership import CARD_FILE, CARD_VERSION, SiteCard, read_card
 from splitcast.settings.site_configuration import (
     API_CERTIFICATE_FILE,
     API_KEY_FILE,
@@ -91,7 +91,7 @@ def write_api_identity(directory: Path, hosts: Iterable[str]) -> None:
 
 
 def update_card(directory: Path, **changes: Any) -> None:
-    card = replace(read_card(directory / CARD_FILE), **changes)
+    card = replace(read_card(directory / CARD_FILE), format_version=CARD_VERSION, **changes)
     validate_site(card.site_id, card.build_entry())
     write_toml(directory / CARD_FILE, card)
 

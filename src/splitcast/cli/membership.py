@@ -53,13 +53,9 @@ def add_sites(
         except InputError as error:
             errors.append(str(error))
     last_cards = {card.site_id: card for card in cards}.values()
-    listed_ids = {key for card in last_cards for key in card.detectors}
-    manifest = membership.update_detectors(manifest, last_cards)
-    for card in cards:
-        try:
-            manifest = membership.add_site(manifest, card, replace_identity, listed_ids)
-        except InputError as error:
-            errors.append(str(error))
+    if not replace_identity:
+        errors += membership.list_identity_conflicts(manifest, cards)
+    manifest = membership.add_sites(membership.update_detectors(manifest, last_cards), cards)
     errors += membership.list_id_collisions(manifest)
     try:
         given_links = read_links(links, membership.get_detector_owners(manifest)) if links else ()

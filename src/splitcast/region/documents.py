@@ -15,6 +15,7 @@ DOCUMENT_NAMES = (  # in the order of their writing: an approval precedes the ma
     "identity-next.pem",
     "identity.pem",
     "region.toml",
+    "membership.toml",
     "sources.toml",
 )
 PUBLIC_NAMES = ("card.toml", "region.toml")

@@ -12,9 +12,17 @@ from splitcast.schema.quantities import (
 )
 from splitcast.schema.region_parameters import RegionParameters
 
-MANIFEST_VERSION = 1
+MANIFEST_VERSION = 2
 
 Revision = Annotated[int, Meta(ge=0, lt=2**32)]
+
+
+class KeyEndorsement(Struct, frozen=True, forbid_unknown_fields=True):
+    """The signature with which a site's previous key names its next certificate."""
+
+    previous_certificate: str  # PEM
+    fingerprint: str  # of the next certificate
+    signature: bytes
 
 
 class SiteEntry(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -24,6 +32,10 @@ class SiteEntry(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     peer_port: int = 0
     certificates: tuple[str, ...] = ()  # PEM; more than one during a rotation
     replica_addresses: tuple[tuple[str, int], ...] = ()  # further (host, peer_port) pairs
+    endorsements: tuple[KeyEndorsement, ...] = ()  # of the latest rotations, oldest first
+    outbound_only: bool = False  # it accepts no connection at `host`
+    relays: tuple[tuple[str, int], ...] = ()  # (host, port) pairs, used only if `outbound_only`
+    revoked: bool = False  # the maintainer has withdrawn its certificates
 
 
 class Link(Struct, frozen=True, array_like=True):
@@ -46,8 +58,8 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
 def compute_manifest_digest(manifest: Manifest) -> str:
     """Identify the content apart from the revisions, which also count changes to other sites."""
-    content = json.encode(replace(manifest, revision=0, removal_revision=0), order="sorted")
-    return hashlib.sha256(content).hexdigest()[:16]
+    content = replace(manifest, format_version=MANIFEST_VERSION, revision=0, removal_revision=0)
+    return hashlib.sha256(json.encode(content, order="sorted")).hexdigest()[:16]
 
 
 def replace_speed_unit(manifest: Manifest, speed_unit: str) -> Manifest:

@@ -7,6 +7,8 @@ from datetime import date
 from pathlib import Path
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
+from msgspec.structs import replace
+
 from splitcast.errors import InputError
 from splitcast.region.manifest import MANIFEST_VERSION, Manifest, SiteEntry
 from splitcast.schema.quantities import UNITS
@@ -17,6 +19,8 @@ MANIFEST_FILE = "region.toml"
 INTERVALS_S = (10, 15, 20, 30, 60, 100, 120, 150, 180, 300, 450, 600, 900, 1800, 3600)
 MAX_SITE_ID_BYTES = 64
 MAX_REPLICA_ADDRESSES = 8  # neighbors dial each of them
+MAX_RELAY_COUNT = 2
+MAX_ENDORSEMENT_COUNT = 8
 MAX_DETECTOR_ID_BYTES = 200
 
 
@@ -31,7 +35,7 @@ def read_manifest(path: Path) -> Manifest:
 
 def write_manifest(path: Path, manifest: Manifest) -> None:
     validate_manifest(manifest)
-    write_toml(path, manifest)
+    write_toml(path, replace(manifest, format_version=MANIFEST_VERSION))
 
 
 def validate_site_id(site_id: str) -> None:
@@ -129,6 +133,14 @@ def validate_site(site_id: str, site: SiteEntry) -> None:
         validate_host(host)
         if not 0 < port <= 65535:
             raise InputError(f"site {site_id!r} has a replica on port {port}; expected 1 to 65535")
+    if len(site.relays) > MAX_RELAY_COUNT:
+        raise InputError(f"site {site_id!r} has over {MAX_RELAY_COUNT} relays")
+    for host, port in site.relays:
+        validate_host(host)
+        if not 0 < port <= 65535:
+            raise InputError(f"site {site_id!r} has a relay on port {port}; expected 1 to 65535")
+    if len(site.endorsements) > MAX_ENDORSEMENT_COUNT:
+        raise InputError(f"site {site_id!r} has over {MAX_ENDORSEMENT_COUNT} endorsements")
 
 
 def _validate_neighbors(manifest: Manifest, site_id: str) -> None:

@@ -11,12 +11,12 @@ from splitcast.errors import InputError
 from splitcast.region.certificates import validate_certificate
 from splitcast.region.detector_ids import build_aliases
 from splitcast.region.fingerprints import compute_fingerprint
-from splitcast.region.manifest import Link, Manifest, SiteEntry
+from splitcast.region.manifest import KeyEndorsement, Link, Manifest, SiteEntry
 from splitcast.region.topology import group_neighbors
 from splitcast.region.topology_files import Coordinates
 from splitcast.system.files import read_toml
 
-CARD_VERSION = 1
+CARD_VERSION = 2
 CARD_FILE = "card.toml"
 
 
@@ -29,6 +29,9 @@ class SiteCard(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     peer_port: int
     certificates: tuple[str, ...] = ()
     replica_addresses: tuple[tuple[str, int], ...] = ()
+    endorsements: tuple[KeyEndorsement, ...] = ()
+    outbound_only: bool = False
+    relays: tuple[tuple[str, int], ...] = ()
     detectors: tuple[str, ...]
     coordinates: Coordinates = {}
 
@@ -40,6 +43,9 @@ class SiteCard(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             peer_port=self.peer_port,
             certificates=self.certificates,
             replica_addresses=self.replica_addresses,
+            endorsements=self.endorsements,
+            outbound_only=self.outbound_only,
+            relays=self.relays,
         )
 
 
@@ -55,7 +61,7 @@ def validate_identities(manifest: Manifest) -> None:
     """Require that every site has a certificate, and that each one identifies a single site."""
     owners: dict[str, str] = {}
     for site_id, site in manifest.sites.items():
-        if not site.certificates:
+        if not (site.certificates or site.revoked):
             raise InputError(f"site {site_id!r} has no certificate")
         for certificate_pem in site.certificates:
             validate_certificate(certificate_pem, site_id)
@@ -67,7 +73,7 @@ def validate_identities(manifest: Manifest) -> None:
 def update_detectors(manifest: Manifest, cards: Collection[SiteCard]) -> Manifest:
     """Move links and coordinates to the ids that `cards` qualify, then add the cards' coordinates.
 
-    Call it once before `add_site`, while each id in `manifest` still has its former owner.
+    Call it once before `add_sites`, while each id in `manifest` still has its former owner.
     """
     ids = {
         key: qualified_id
@@ -88,24 +94,36 @@ def update_detectors(manifest: Manifest, cards: Collection[SiteCard]) -> Manifes
     return replace(manifest, links=links, coordinates=coordinates)
 
 
-def add_site(
-    manifest: Manifest,
-    card: SiteCard,
-    replace_identity: bool = False,
-    retained_ids: Collection[str] = (),
-) -> Manifest:
-    """Add or update a site. It keeps its neighbors; links of retired detectors are removed.
+def list_identity_conflicts(manifest: Manifest, cards: Iterable[SiteCard]) -> list[str]:
+    """Describe each card that shares no certificate with the entry that it would replace."""
+    certificates = {site_id: site.certificates for site_id, site in manifest.sites.items()}
+    conflicts = []
+    for card in cards:
+        previous = certificates.get(card.site_id)
+        if previous is not None and set(previous).isdisjoint(card.certificates):
+            conflicts.append(
+                f"site {card.site_id!r} is already listed with a different certificate; "
+                "pass --replace-identity if the same operator has lost its key"
+            )
+        else:
+            certificates[card.site_id] = card.certificates
+    return conflicts
 
-    `retained_ids` are not retired, because the caller adds their new owner too.
-    """
-    previous = manifest.sites.get(card.site_id)
-    if previous and not replace_identity and not {*previous.certificates} & {*card.certificates}:
-        raise InputError(
-            f"site {card.site_id!r} is already listed with a different certificate; "
-            "pass --replace-identity if the same operator has lost its key"
-        )
-    entry = card.build_entry(previous.neighbors if previous else ())
-    return _replace_sites(manifest, manifest.sites | {card.site_id: entry}, retained_ids)
+
+def add_sites(manifest: Manifest, cards: Iterable[SiteCard]) -> Manifest:
+    """Add or update sites. Each keeps its neighbors; links of retired detectors are removed."""
+    sites = dict(manifest.sites)
+    for card in cards:
+        previous = sites.get(card.site_id)
+        sites[card.site_id] = card.build_entry(previous.neighbors if previous else ())
+    return _replace_sites(manifest, sites)
+
+
+def revoke_site_keys(manifest: Manifest, site_id: str) -> Manifest:
+    """Withdraw all certificates, since a thief can endorse a new one. Links and edges stay."""
+    _require_sites(manifest, [site_id])
+    entry = replace(manifest.sites[site_id], certificates=(), endorsements=(), revoked=True)
+    return replace(manifest, sites=manifest.sites | {site_id: entry})
 
 
 def remove_site(manifest: Manifest, site_id: str) -> Manifest:
@@ -191,10 +209,8 @@ def _require_sites(manifest: Manifest, site_ids: Iterable[str]) -> None:
             raise InputError(f"the manifest does not list site {site_id!r}")
 
 
-def _replace_sites(
-    manifest: Manifest, sites: dict[str, SiteEntry], retained_ids: Collection[str] = ()
-) -> Manifest:
-    owners = {*get_detector_owners(replace(manifest, sites=sites)), *retained_ids}
+def _replace_sites(manifest: Manifest, sites: dict[str, SiteEntry]) -> Manifest:
+    owners = get_detector_owners(replace(manifest, sites=sites))
     links = tuple(
         link
         for link in manifest.links
