@@ -174,7 +174,7 @@ def run_site(site, stop_time, minutes=(), detector_ids="a"):
         problems = {problem.code: problem for problem in monitor.list_problems(True)}
     with closing(CheckpointStore(site / "state")) as checkpoints:
         step = build_step(1)
-        checkpoints.save(replace(step, checkpoint=replace(step.checkpoint, wall_time=stop_time)))
+        checkpoints.save([replace(step, checkpoint=replace(step.checkpoint, wall_time=stop_time))])
     return problems
 
 

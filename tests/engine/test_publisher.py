@@ -220,7 +220,9 @@ def test_replay_origin_of_a_neighbor_outlasts_a_restart():
     driver = EngineDriver(replay=True).start_serving()
     driver.deliver_live_embedding(FIRST, driver.step, START_WALL - 300)
     driver.run_steps()
-    checkpoint = msgpack.decode(msgpack.encode(driver.engine.checkpoint), type=Checkpoint)
+    checkpoint = msgpack.decode(
+        msgpack.encode(driver.engine.checkpoint, enc_hook=bytes), type=Checkpoint
+    )
     state = SavedState(checkpoint=checkpoint, provenance=Provenance.SAVED)
     restarted = EngineDriver(state, replay=True).start_serving()
     assert restarted.get_forecast().origin == START_WALL - 300
@@ -261,7 +263,9 @@ def test_removal_of_an_origin_is_announced_also_after_a_restart(cause):
     else:
         driver.add_readings(START_WALL - 360, START_WALL - 300)  # which the restarted site lacks
     driver.run_steps()
-    checkpoint = msgpack.decode(msgpack.encode(driver.engine.checkpoint), type=Checkpoint)
+    checkpoint = msgpack.decode(
+        msgpack.encode(driver.engine.checkpoint, enc_hook=bytes), type=Checkpoint
+    )
     restarted = EngineDriver(SavedState(Provenance.SAVED, checkpoint), replay=True).start_serving()
     frame = restarted.run_steps()[SECOND]
     assert (frame.origin_removal_count, frame.origin_may_be_removed) == (1, True)
@@ -283,7 +287,7 @@ def test_start_without_the_last_checkpoint_counts_as_a_removal(provenance, expec
 def test_forced_start_counts_one_removal_once_a_neighbor_serves(tmp_path, is_restored):
     with closing(CheckpointStore(tmp_path)) as store:
         if is_restored:
-            store.save(EngineDriver(replay=True).start_serving().begin_step())
+            store.save([EngineDriver(replay=True).start_serving().begin_step()])
             store.mark_restored()
         store.set_provenance(Provenance.SAVED)  # as `site force-recovery` does
         driver = EngineDriver(store.load(), replay=True).start_serving()

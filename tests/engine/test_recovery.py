@@ -328,7 +328,9 @@ def test_upgrade_never_lowers_the_step(driver, monkeypatch, rate):
     times = {"region_time": rate * age_s, "justified_time": rate * age_s}
     fields = msgspec.structs.asdict(driver.engine.checkpoint) | times
     fields |= {"step": int(2 * rate * age_s), "nominal_start_time": driver.now.wall + 86400}
-    earlier = msgspec.msgpack.decode(msgspec.msgpack.encode(fields), type=Checkpoint)
+    earlier = msgspec.msgpack.decode(
+        msgspec.msgpack.encode(fields, enc_hook=bytes), type=Checkpoint
+    )
     upgraded = EngineDriver(SavedState(Provenance.SAVED, earlier)).start_serving()
     assert earlier.step < upgraded.step == pytest.approx(2.002 * age_s, abs=20)
 

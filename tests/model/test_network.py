@@ -49,7 +49,7 @@ def test_split_training_gives_the_gradients_of_one_graph(monkeypatch, quantity):
     weights, row = {}, sites["a"].quantities.index(quantity)
     for name, model in region.models.items():
         add_speeds(region.histories[name], NOON, generate_speeds(len(sites[name].layout.columns)))
-        vector = model._models[quantity].get_state()["weights"]
+        vector = model._models[quantity]._optimizer.weights
         vector += np.random.default_rng(0).normal(0, 0.02, len(vector))
         weights[name] = layouts[name].create_views(vector.astype(float))
     candidates = (region.encode_batch("a", step).embeddings for step in range(99))

@@ -55,7 +55,7 @@ class StoreSample:
 
     def write_commit(self, store, number):
         if self.name == "checkpoints":
-            store.save(build_step(number))
+            store.save([build_step(number)])
         else:
             minutes = range(20 * number, 20 * number + 20)
             store.write_block(

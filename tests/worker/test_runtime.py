@@ -118,8 +118,8 @@ def test_new_engine_keeps_the_clock_history_and_connections(configurations, runt
 def test_new_engine_ignores_a_stored_step_whose_sync_failed(configurations, runtimes, monkeypatch):
     runtime, save = runtimes[0], CheckpointStore.save
 
-    def save_and_fail(store, pending):
-        save(store, pending)
+    def save_and_fail(store, steps):
+        save(store, steps)
         raise StorageError("Input/output error")
 
     monkeypatch.setattr(CheckpointStore, "save", save_and_fail)
@@ -236,10 +236,10 @@ def test_site_that_restarts_on_a_full_disk_serves(tmp_path, monkeypatch):
     configuration, save = create_configurations(tmp_path)[0], CheckpointStore.save
     reserve_path = configuration.state_directory / "reserve"
 
-    def save_if_space_was_released(store, pending):
+    def save_if_space_was_released(store, steps):
         if not reserve_path.exists() or reserve_path.stat().st_size:
             raise StorageError("No space left on device")
-        save(store, pending)
+        save(store, steps)
 
     for _ in range(3):
         with ExitStack() as stack:

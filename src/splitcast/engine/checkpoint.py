@@ -1,7 +1,7 @@
 """What a step commits: the checkpoint and its audit record."""
 
 from enum import StrEnum
-from typing import Any, cast
+from typing import Any
 
 import numpy as np
 from msgspec import Struct
@@ -16,7 +16,7 @@ WIRE_1_MESSAGE_SIZES = (58, 296, 296)  # which the records of release 0.3.0 do n
 class PackedArray(Struct, frozen=True, array_like=True):
     dtype: str
     shape: tuple[int, ...]
-    data: bytes
+    data: bytes  # may be `UpdatedBytes`, for which msgspec needs `enc_hook=bytes`
 
 
 class Checkpoint(Struct, frozen=True, kw_only=True):
@@ -76,10 +76,9 @@ def pack_arrays(
     packed = {}
     for name, array in arrays.items():
         base: object = array.base
-        is_whole = type(base) is bytes and len(base) == array.nbytes and array.flags.c_contiguous
-        item = PackedArray(
-            array.dtype.str, array.shape, cast(bytes, base) if is_whole else array.tobytes()
-        )
+        if not (isinstance(base, bytes) and len(base) == array.nbytes and array.flags.c_contiguous):
+            base = array.tobytes()
+        item = PackedArray(array.dtype.str, array.shape, base)
         packed[name] = previous[name] if previous and previous.get(name) == item else item
     return packed
 

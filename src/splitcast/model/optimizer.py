@@ -1,4 +1,9 @@
-"""AdamW on a flat vector, with an exponential moving average of the weights for serving."""
+"""AdamW on a flat vector, with an exponential moving average of the weights for serving.
+
+Every update moves all of Adam's iterate, which is not saved, like the moments. The weights in use
+follow it: each update rounds every STRIDE-th of them to the iterate, in turn. So an update is saved
+in 1/STRIDE byte per weight, and the weights in use are exactly the saved ones.
+"""
 
 import math
 from collections.abc import Sequence
@@ -6,16 +11,22 @@ from collections.abc import Sequence
 import numpy as np
 
 from splitcast.model.config import ModelConfig
+from splitcast.schema.array_updates import add_change, freeze_array
 from splitcast.schema.arrays import Floats
 
 MOMENTUM_DECAY = 0.9
 VARIANCE_DECAY = 0.99
 EPSILON = 1e-7
 AVERAGE_WARM_UP = 8  # early on, the average spans the last eighth of the updates
+STRIDE = 16  # with it, the step of a site of 50 detectors fits one page of the step log
 
 
 class Optimizer:
-    """The weights decay toward `initial`, so that what the data does not need stays pretrained."""
+    """The weights decay toward `initial`, so that what the data does not need stays pretrained.
+
+    `weights` is always the same array, which callers may view but must not write. `saved_weights`
+    has the same values. It and `average` are immutable, and belong in a checkpoint without a copy.
+    """
 
     def __init__(
         self, initial: Floats, spans: Sequence[slice], config: ModelConfig, phase: int = 0
@@ -23,23 +34,26 @@ class Optimizer:
         """`phase` shifts the changes of the average, so that colocated sites' do not coincide."""
         self._phase = phase
         self._initial, self._spans, self._config = initial, spans, config
-        self.weights, self.average, self._momentum, self._variance = (
-            np.empty_like(initial) for _ in range(4)
+        self.weights, self._iterate, self._momentum, self._variance = (
+            np.empty(len(initial), np.float32) for _ in range(4)
         )
         self.resume(initial, initial, 0)
 
     def resume(self, weights: Floats, average: Floats, update_count: int) -> None:
         """Continue from a checkpoint. It omits the moments, which rebuild within 100 updates."""
-        self.weights[:], self.average[:], self.update_count = weights, average, update_count
-        self._moment_count = 0
+        self.weights[:] = self._iterate[:] = weights
+        self.saved_weights = freeze_array(self.weights)
+        self.average = freeze_array(average.astype(np.float32, copy=False))
+        self.update_count, self._moment_count = update_count, 0
         self._momentum.fill(0)
         self._variance.fill(0)
         self._rate_sums = [0.0] * len(self._spans)  # since the last decay
 
     def apply_gradient(self, gradient: Floats, rate_fractions: Sequence[float]) -> bool:
-        """Update each span at its fraction of the learning rate; return whether average changed.
+        """Update each span at its fraction of the learning rate.
 
-        `gradient` is overwritten. A non-finite one is skipped.
+        Return whether `update_average` is due. `gradient` is overwritten. A non-finite one is
+        skipped.
         """
         if not math.isfinite(gradient @ gradient):
             return False
@@ -63,14 +77,24 @@ class Optimizer:
             rate = config.learning_rate * fraction
             step[span] *= rate * math.sqrt(variance_total) / momentum_total
             self._rate_sums[index] += rate
-        self.weights -= step
-        count = self.update_count
-        if (count + self._phase) % config.average_interval:
-            return False
+        self._iterate -= step
+        self._follow_iterate()
+        return (self.update_count + self._phase) % config.average_interval == 0
+
+    def update_average(self, update_count: int) -> None:
+        """Apply the weight decay, and move `average`. `update_count` is that of the whole model."""
+        config = self._config
         for index, span in enumerate(self._spans):
             share = 1 - math.exp(-config.weight_decay * self._rate_sums[index])
-            self.weights[span] += share * (self._initial[span] - self.weights[span])
+            self._iterate[span] += share * (self._initial[span] - self._iterate[span])
             self._rate_sums[index] = 0.0
-        decay = min(config.average_decay, count / (count + AVERAGE_WARM_UP))
-        self.average += (1 - decay**config.average_interval) * (self.weights - self.average)
-        return True
+        decay = min(config.average_decay, update_count / (update_count + AVERAGE_WARM_UP))
+        change = (1 - decay**config.average_interval) * (self._iterate - self.average)
+        self.average = add_change(self.average, change)
+
+    def _follow_iterate(self) -> None:
+        start = self.update_count % STRIDE
+        weights = self.weights[start::STRIDE]
+        change = self._iterate[start::STRIDE] - weights
+        self.saved_weights = add_change(self.saved_weights, change, start, STRIDE)
+        weights[:] = self.saved_weights[start::STRIDE]

@@ -18,6 +18,7 @@ from splitcast.model.quantity_forecaster import QuantityForecaster
 from splitcast.model.split_network import SplitNetwork
 from splitcast.model.trainable import STATE_VERSION, Description, TrainableWeights
 from splitcast.model.update_budget import UpdateBudget
+from splitcast.schema.array_updates import freeze_array
 from splitcast.schema.arrays import Booleans, Floats
 from splitcast.schema.quantities import Quantity
 
@@ -109,6 +110,7 @@ class QuantityModel:
             )
         rates = encoder_rate, member_rate, self._config.detector_rate_factor * member_rate
         if self._optimizer.apply_gradient(self._gradient, rates):
+            self._optimizer.update_average(self._optimizer.update_count)
             self._correlations.sum_rows()
             self.blend.score_forecasts(history, self.quantity)
             self._reset_serving_state()
@@ -117,7 +119,7 @@ class QuantityModel:
     def create_forecaster(self) -> QuantityForecaster:
         """Return the same object until the serving weights change."""
         if self._forecaster is None:
-            weights = self._trainable.layout.create_views(self._serving_weights)
+            weights = self._trainable.layout.create_views(self._optimizer.average)
             self._forecaster = QuantityForecaster(
                 self._network, self.quantity, weights, self._member.pairs, self.blend.get_weights()
             )
@@ -127,8 +129,8 @@ class QuantityModel:
         counters = [STATE_VERSION, self._optimizer.update_count, *self._budget.get_state()]
         return {
             "description": self._description,
-            "weights": self._optimizer.weights,
-            "serving_weights": self._serving_weights,
+            "weights": self._optimizer.saved_weights,
+            "serving_weights": self._optimizer.average,
             "correlation_sums": self._correlation_sums,
             "blend": self.blend.state,
             "counters": np.array(counters),
@@ -189,11 +191,5 @@ class QuantityModel:
         self._member.reset_attention(
             build_pairs(self._network.layout.closeness, self._correlations.sums)
         )
-        self._serving_weights = _freeze_array(self._optimizer.average)
-        self._correlation_sums = _freeze_array(self._correlations.sums)
+        self._correlation_sums = freeze_array(self._correlations.sums)
         self._forecaster = None
-
-
-def _freeze_array(array: Floats) -> Floats:
-    """Return a copy in immutable bytes, which every checkpoint can share without comparing it."""
-    return np.ndarray(array.shape, array.dtype, array.tobytes())

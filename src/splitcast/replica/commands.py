@@ -17,6 +17,7 @@ class _Command(Struct, frozen=True, array_like=True):
 
 class RecordAudit(_Command, frozen=True, tag="RecordAudit"):
     record: AuditRecord
+    earlier_records: list[AuditRecord] = []  # of the steps that were saved together with it
 
 
 class ChangeReadings(_Command, frozen=True, tag="ChangeReadings"):

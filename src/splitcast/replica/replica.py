@@ -44,6 +44,7 @@ from splitcast.schema.status import SiteStatus
 from splitcast.server.forecast_source import ForecastSource
 from splitcast.settings.replica_settings import REPLICATION_IDENTITY_FILE, ReplicaSettings
 from splitcast.settings.site_configuration import SiteConfiguration, SiteSettings
+from splitcast.storage.common.deltas import PartsCoder
 from splitcast.storage.replica_log.witness import Witness
 from splitcast.system.clocks import read_monotonic
 from splitcast.system.threads import StartThread
@@ -101,6 +102,7 @@ class Replica(ForecastSource):
         incarnation = secrets.randbits(63) + 1
         core = ReplicaCore(settings.name, log, incarnation, started_at, values, read_monotonic())
         self._snapshots = SnapshotTransfer(state_directory, core, links, channel)
+        self._checkpoint_coder = PartsCoder()
         self._service = self.configuration.service = ReplicaService(
             core,
             log_writer,
@@ -282,7 +284,11 @@ class Replica(ForecastSource):
         return self._service.node.log.find_last_step()
 
     async def commit_step(self, epoch: int, step: Step, command: bytes) -> StepState | None:
-        """Return None unless this replica is the trainer of `epoch`."""
+        """Return None unless this replica is the trainer of `epoch`.
+
+        The checkpoint of `step` is coded as its difference from that of the worker's last call.
+        """
+        step = replace(step, checkpoint=self._checkpoint_coder.decode_parts(step.checkpoint))
         index = await self._service.propose_step(epoch, step, command)
         return None if index is None else await self.wait_for_step(epoch, index)
 

@@ -3,7 +3,7 @@
 import logging
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from msgspec import msgpack
@@ -30,6 +30,7 @@ from splitcast.replica.replica import TRAINER_LEASE, Replica, RoleListener
 from splitcast.replication.messages import Step
 from splitcast.schema.forecast import Forecast
 from splitcast.settings.site_configuration import SiteConfiguration
+from splitcast.storage.common.deltas import PartsCoder
 from splitcast.storage.readings.loss_report import LOSS_FILE
 from splitcast.storage.steps.checkpoints import CheckpointStore
 from splitcast.system.clocks import read_monotonic
@@ -66,6 +67,7 @@ class ReplicaRole(RoleListener):
         self._loss_lock = threading.Lock()
         self._isolation = 0, False  # as last reported, with the epoch
         self._encoder = PublicationEncoder()
+        self._checkpoint_coder = PartsCoder()  # `Replica.commit_step` has its decoder
         self._decoders = ForecastDecoder(), ForecastDecoder()
 
     def share_loss(self) -> None:
@@ -123,12 +125,15 @@ class ReplicaRole(RoleListener):
             return SavedState(Provenance.SAVED, decode_checkpoint(step))
         return self._checkpoints.load()
 
-    def save(self, pending: PendingStep) -> None:
-        """Return once a majority has the step, with a lease that still allows sending it."""
+    def save(self, steps: Sequence[PendingStep]) -> None:
+        """Return once a majority has `steps`, with a lease that still allows sending them."""
+        checkpoint = steps[-1].checkpoint
         fallback = self._runtime.engine.get_pending_fallback()
-        forecast = self._encoder.encode_saved_publication(fallback, pending.checkpoint)
-        step = Step(pending.checkpoint.step, forecast, encode_checkpoint(pending.checkpoint))
-        command = msgpack.encode(RecordAudit(pending.audit_record))
+        forecast = self._encoder.encode_saved_publication(fallback, checkpoint)
+        changes = self._checkpoint_coder.encode_parts(encode_checkpoint(checkpoint))
+        step = Step(checkpoint.step, forecast, changes)
+        *earlier_records, record = (item.audit_record for item in steps)
+        command = msgpack.encode(RecordAudit(record, earlier_records))
         state = self._channel.call_method(Replica.commit_step, self.epoch, step, command)
         while state and not state.is_committed:
             self._refresh_publication()

@@ -9,6 +9,7 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import closing, suppress
+from itertools import chain
 from pathlib import Path
 
 from msgspec import Struct, msgpack
@@ -82,7 +83,7 @@ class StoreAccess:
         self._on_replaced = on_replaced
         self._lock = threading.Lock()
         self._applied_index = 0
-        self._audit_records: dict[int, AuditRecord] = {}  # by index; not flushed yet
+        self._audit_records: dict[int, list[AuditRecord]] = {}  # by index; not flushed yet
         self._unflushed_step: Step | None = None
         checkpoint = checkpoints.load().checkpoint
         self._saved_step = checkpoint.step if checkpoint else 0
@@ -135,8 +136,8 @@ class StoreAccess:
         results: dict[str, bytes] = {}
         for index, entry in enumerate(entries, first_index):
             match COMMAND_DECODER.decode(entry.command) if entry.command else None:
-                case RecordAudit(record):
-                    self._audit_records[index] = record
+                case RecordAudit(record, earlier_records):
+                    self._audit_records[index] = [*earlier_records, record]
                     self._unflushed_step = entry.step or self._unflushed_step
                 case ChangeReadings(command_id, data) if index > self._readings.get_applied_index():
                     result = _apply_operation(
@@ -154,9 +155,10 @@ class StoreAccess:
 
     def _flush_step(self) -> StoreMark:
         """The last entries may have lost their steps to a later one, which is not applied yet."""
-        records = list(self._audit_records.values())[-AUDIT_RECORD_LIMIT:]
+        records = list(chain.from_iterable(self._audit_records.values()))[-AUDIT_RECORD_LIMIT:]
         if step := self._unflushed_step:
-            self._checkpoints.save(PendingStep(decode_checkpoint(step), records[-1]), records[:-1])
+            pending = PendingStep(decode_checkpoint(step), records[-1])
+            self._checkpoints.save([pending], records[:-1])
             self._saved_step = step.number
         elif records:
             self._checkpoints.add_audit_records(records)

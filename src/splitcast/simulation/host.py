@@ -72,7 +72,7 @@ class Host:
             self.saved_state = SavedState(Provenance.LOST)
         elif kind is FaultKind.RESTORED_DISK:
             self._restore_backup()
-        data = bytearray(add_checksum(msgspec.msgpack.encode(self.saved_state)))
+        data = bytearray(add_checksum(msgspec.msgpack.encode(self.saved_state, enc_hook=bytes)))
         if kind is FaultKind.CORRUPT_DISK:
             data[self.generator.randrange(len(data))] ^= 1 << self.generator.randrange(8)
         try:

@@ -4,7 +4,7 @@ import dataclasses
 import logging
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Protocol
 
@@ -71,7 +71,7 @@ class TrainingEndedError(Exception):
 class StepStore(Protocol):
     def load(self) -> SavedState: ...
 
-    def save(self, pending: PendingStep) -> None: ...
+    def save(self, steps: Sequence[PendingStep]) -> None: ...
 
 
 class SiteRuntime:
@@ -246,7 +246,7 @@ class SiteRuntime:
         was_failing = self.engine.commit_error is not None
         is_first = not self.engine.recovery.has_saved_step
         try:
-            self._checkpoints.save(pending)
+            self._checkpoints.save([pending])
         except TrainingEndedError:
             self.engine.abort_step("another replica is the trainer")
             raise

@@ -6,8 +6,8 @@ t INDEX     an entry's step, with the numbers of its chain's start and of its ch
 Log format 1 had a record `s INDEX` with the digests of a step's parts, and each part in `p DIGEST`.
 """
 
+from collections import deque
 from collections.abc import Container, Iterable
-from itertools import chain
 
 import xxhash
 from msgspec import Struct
@@ -17,7 +17,9 @@ from splitcast.replication.messages import Step
 from splitcast.storage.common.deltas import PartsCoder
 from splitcast.storage.replica_log.log_records import LogRecords, encode_key
 
-MAX_CHAIN_LENGTH = 48  # a start decodes the chain, and the store holds up to two
+# A chain ends at this length, or when its differences are as large as its whole checkpoint. A start
+# decodes the chain, and the store holds up to two.
+MAX_CHAIN_LENGTH = 2400
 DELTA_PREFIX, STEP_PREFIX = b"d", b"t"
 VERSION_1_PART_PREFIX, VERSION_1_STEP_PREFIX = b"p", b"s"
 
@@ -26,10 +28,6 @@ class _StoredStep(Struct, frozen=True, array_like=True):
     step: Step  # without its checkpoint
     first_number: int
     number: int
-
-    @property
-    def numbers(self) -> range:
-        return range(self.first_number, self.number + 1)
 
 
 def read_steps(records: LogRecords) -> dict[int, Step]:
@@ -52,8 +50,8 @@ class StepWriter:
 
     def __init__(self, records: LogRecords) -> None:
         self._steps = _read_stored_steps(records)
-        self._numbers = set(records.list_numbers(DELTA_PREFIX))
-        self._coder = PartsCoder()
+        self._numbers = deque(records.list_numbers(DELTA_PREFIX))  # in the store, ascending
+        self._coder, self._remaining_size = PartsCoder(), 0  # bytes that the chain may still take
         self._first_number = self._next_number = max(self._numbers, default=0) + 1
         earlier_steps = _read_version_1_steps(records)
         for prefix in (VERSION_1_PART_PREFIX, VERSION_1_STEP_PREFIX):
@@ -72,18 +70,22 @@ class StepWriter:
             del self._steps[index]
         for index, step in new_steps:
             number = self._next_number
-            if number - self._first_number >= MAX_CHAIN_LENGTH or number - 1 not in self._numbers:
+            is_full = self._remaining_size <= 0 or number - self._first_number >= MAX_CHAIN_LENGTH
+            if is_full or not self._numbers or self._numbers[0] > self._first_number:
                 self._coder, self._first_number = PartsCoder(), number
+                self._remaining_size = 2 * sum(map(len, step.checkpoint))
             encoded = self._coder.encode_parts(step.checkpoint)
+            self._remaining_size -= sum(map(len, encoded))
             records.put_record(encode_key(DELTA_PREFIX, number), encoded)
             stored = _StoredStep(replace(step, checkpoint=()), self._first_number, number)
             records.put_record(encode_key(STEP_PREFIX, index), stored)
             self._steps[index], self._next_number = stored, number + 1
-            self._numbers.add(number)
-        needed = set(chain.from_iterable(stored.numbers for stored in self._steps.values()))
-        for number in self._numbers - needed:
-            records.delete_record(encode_key(DELTA_PREFIX, number))
-        self._numbers = needed
+            self._numbers.append(number)
+        first_needed = min(
+            (x.first_number for x in self._steps.values()), default=self._next_number
+        )
+        while self._numbers and self._numbers[0] < first_needed:
+            records.delete_record(encode_key(DELTA_PREFIX, self._numbers.popleft()))
 
 
 def _read_stored_steps(records: LogRecords) -> dict[int, _StoredStep]:

@@ -1,19 +1,20 @@
 """The last saved step and a bounded audit log, written in one durable transaction.
 
 Each model array has its own key, so that a step rewrites only the arrays that it changed. Most
-steps append their records to the step log, large arrays as deltas. The log takes precedence over
-LMDB. The records move to LMDB when it is full, and at the first save of a process or after a
-failure.
+steps append their records to the step log, the weights as the small updates that define them. The
+log takes precedence over LMDB. The records move to LMDB when it is full, and at the first save of a
+process or after a failure.
 """
 
 import secrets
 import shutil
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from contextlib import closing, suppress
+from dataclasses import dataclass, field
 from itertools import chain
 from pathlib import Path
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
 import lmdb
 import msgspec
@@ -27,9 +28,11 @@ from splitcast.engine.checkpoint import (
     SavedState,
 )
 from splitcast.errors import CorruptStoreError, StorageError
-from splitcast.storage.common.checksums import add_checksum, compute_checksum, verify_checksum
-from splitcast.storage.common.deltas import DeltaCoder, has_delta
+from splitcast.schema.array_updates import find_update, get_checksum, replay_update
+from splitcast.storage.common.checksums import add_checksum, verify_checksum
+from splitcast.storage.common.deltas import MIN_PATCHED_SIZE, decode_patch, encode_patch
 from splitcast.storage.common.environment import DATA_FILE, Environment
+from splitcast.storage.common.legacy_deltas import DeltaDecoder
 from splitcast.storage.steps.step_log import (
     BASE_SIZE,
     FORMAT_VERSION,
@@ -41,7 +44,8 @@ from splitcast.storage.steps.step_log import (
 # Format 1 has no steps without an update, 2 has no replay origins, and 3 has an unused field.
 CHECKPOINT_FORMAT_VERSION = 4
 AUDIT_RECORD_LIMIT = 3600
-MAP_SIZE = 1 << 30
+MAP_SIZE = 4 << 30
+MIN_LOG_CAPACITY = 4 << 20  # bytes; the log of a larger model may reach the model's size
 STATE_KEY = b"state"
 AUDIT_PREFIX = b"audit:"
 ARRAY_PREFIX = b"model:"
@@ -59,13 +63,46 @@ class ReadingsMark(msgspec.Struct, frozen=True):
     missing_version: int = 0  # that a restore did not reach; other writes cannot supply it
 
 
-class _Saved(NamedTuple):
-    arrays: dict[str, PackedArray]
-    checksums: dict[str, PackedArray]  # each array with its checksum in place of its data
-    base: bytes
-    number: int  # of steps in the log
-    logged_records: dict[bytes, bytes]
-    coders: dict[bytes, DeltaCoder]  # of the arrays that the log has deltas of
+@dataclass(slots=True)
+class _Content:
+    """What the store holds, from which the next step's changes follow."""
+
+    base: bytes = b""
+    number: int = 0  # of steps in the log
+    arrays: dict[str, PackedArray] = field(default_factory=dict)
+    # Each array with its checksum in place of its data
+    checksums: dict[str, PackedArray] = field(default_factory=dict)
+    logged_records: dict[bytes, bytes] = field(default_factory=dict)  # which LMDB lacks
+    log_capacity: int = MIN_LOG_CAPACITY
+
+    def add_step(self, state: SavedState, records: dict[bytes, bytes]) -> LogEntry:
+        """Advance to `state`. Return the entry that holds its changes and `records`."""
+        logged, updates, patches = self.logged_records, {}, {}
+        arrays = state.checkpoint.model_state if state.checkpoint else {}
+        if arrays.keys() != self.arrays.keys():
+            self.checksums = {name: self.checksums.get(name, x) for name, x in arrays.items()}
+            model_size = sum(len(array.data) for array in arrays.values())
+            self.log_capacity = max(MIN_LOG_CAPACITY, model_size)
+        for name, array in arrays.items():
+            if (previous := self.arrays.get(name)) is array or previous == array:
+                continue
+            key, data = ARRAY_PREFIX + name.encode(), array.data
+            self.checksums[name] = PackedArray(array.dtype, array.shape, get_checksum(data))
+            if previous and (update := find_update(previous.data, data)):
+                logged[key], updates[key] = data, update
+            else:
+                records[key] = bytes(data)
+        if state.checkpoint:
+            checkpoint = replace(state.checkpoint, model_state=self.checksums)
+            state = SavedState(state.provenance, checkpoint)
+        value = _encode_value(state)
+        if len(value) >= MIN_PATCHED_SIZE and STATE_KEY in logged:
+            patches[STATE_KEY], logged[STATE_KEY] = encode_patch(logged[STATE_KEY], value), value
+        else:
+            records[STATE_KEY] = value
+        logged |= records
+        self.arrays, self.number = arrays, self.number + 1
+        return LogEntry(FORMAT_VERSION, self.base, self.number, records, {}, updates, patches)
 
 
 class CheckpointStore:
@@ -85,7 +122,7 @@ class CheckpointStore:
         self.readings_mark: ReadingsMark | None = None  # the next commit saves it
         self._log = StepLog(self.directory)
         self._max_logged_steps = max_logged_steps
-        self._saved: _Saved | None = None  # None unless this object's last commit succeeded
+        self._saved: _Content | None = None  # None unless this object's last commit succeeded
         self._commit_clock: tuple[float, float | None] = 0.0, None  # total, start of the current
 
     def load(self) -> SavedState:
@@ -101,8 +138,9 @@ class CheckpointStore:
             arrays = {}
             for name, array in state.checkpoint.model_state.items():
                 key = ARRAY_PREFIX + name.encode()
-                data = logged[key] if key in logged else transaction.get(key) or b""
-                verify_checksum(array.data + data, self.directory)
+                data = logged[key] if key in logged else bytes(transaction.get(key) or b"")
+                if get_checksum(data) != array.data:
+                    raise CorruptStoreError(f"store {self.directory} is corrupt: checksum mismatch")
                 arrays[name] = replace(array, data=data)
         return replace(state, checkpoint=replace(state.checkpoint, model_state=arrays))
 
@@ -117,9 +155,16 @@ class CheckpointStore:
             value = self._read_log(transaction).get(READINGS_KEY) or transaction.get(READINGS_KEY)
         return self._decode_value(value, ReadingsMark) if value else ReadingsMark()
 
-    def save(self, pending: PendingStep, earlier_audit_records: Iterable[AuditRecord] = ()) -> None:
-        audit_records = (*earlier_audit_records, pending.audit_record)
-        self._commit_state(SavedState(Provenance.SAVED, pending.checkpoint), audit_records)
+    def save(
+        self, steps: Sequence[PendingStep], earlier_audit_records: Iterable[AuditRecord] = ()
+    ) -> None:
+        """Make consecutive `steps` durable with one flush. A crash may keep only the first ones."""
+        states = []
+        for step in steps:
+            state = SavedState(Provenance.SAVED, step.checkpoint)
+            states.append((state, [*earlier_audit_records, step.audit_record]))
+            earlier_audit_records = ()
+        self._commit_states(states)
 
     def add_audit_records(self, records: Iterable[AuditRecord]) -> None:
         """For steps that a replica's log has saved, and whose checkpoints are outdated."""
@@ -182,57 +227,46 @@ class CheckpointStore:
         self.environment.close()
 
     def _commit_state(self, state: SavedState, audit_records: Iterable[AuditRecord]) -> None:
+        self._commit_states([(state, audit_records)])
+
+    def _commit_states(self, states: Iterable[tuple[SavedState, Iterable[AuditRecord]]]) -> None:
         # A failed commit may or may not have been stored, so the next one writes every array.
-        saved, self._saved = self._saved, None
-        records: dict[bytes, bytes] = {}
-        logged, coders = (saved.logged_records, saved.coders) if saved else ({}, {})
-        arrays = state.checkpoint.model_state if state.checkpoint else {}
-        checksums, deltas = {}, {}
-        for name, array in arrays.items():
-            previous, key = saved.arrays.get(name) if saved else None, ARRAY_PREFIX + name.encode()
-            if saved and array == previous:
-                checksums[name] = saved.checksums[name]
-                continue
-            checksums[name] = replace(array, data=compute_checksum(array.data))
-            if previous and has_delta(previous.data, array.data):
-                coder = coders[key] = coders.get(key) or DeltaCoder(previous.data)
-                logged[key], deltas[key] = array.data, coder.encode_delta(array.data)
-            else:
-                records[key] = array.data
-                coders.pop(key, None)
-        if state.checkpoint:
-            state = replace(state, checkpoint=replace(state.checkpoint, model_state=checksums))
-        records[STATE_KEY] = _encode_value(state)
-        for record in audit_records:
-            records[_get_audit_key(record.update_count + record.shed_count)] = _encode_value(record)
-        if mark := self.readings_mark:
-            records[READINGS_KEY] = _encode_value(mark)
+        content, self._saved = self._saved or _Content(), None
+        entries = []
+        for state, audit_records in states:
+            records = {
+                _get_audit_key(record.update_count + record.shed_count): _encode_value(record)
+                for record in audit_records
+            }
+            if mark := self.readings_mark:
+                records[READINGS_KEY] = _encode_value(mark)
+            entries.append(content.add_step(state, records))
 
         self._commit_clock = self._commit_clock[0], time.monotonic()
         try:
-            logged |= records
-            base, number = (saved.base, saved.number + 1) if saved else (b"", 0)
-            entry = LogEntry(FORMAT_VERSION, base, number, records, deltas)
-            if 0 < number <= self._max_logged_steps and self._log.append_entry(entry):
+            has_room = content.base and content.number <= self._max_logged_steps
+            if has_room and self._log.append_entries(entries, content.log_capacity):
                 self.environment.check_data_path()
             else:
-                base, number = self._write_database(logged, saved is None), 0
-                logged, coders = {}, {}
+                self._write_database(content)
         finally:
             self._commit_clock = self.get_commit_time_s(), None
-        self._saved = _Saved(arrays, checksums, base, number, logged, coders)
+        self._saved = content
 
-    def _write_database(self, records: dict[bytes, bytes], is_log_unknown: bool) -> bytes:
-        """Return the new base, which no entry of the log has."""
+    def _write_database(self, content: _Content) -> None:
+        """Move `content` to a new base, which no entry of the log has."""
         base = secrets.token_bytes(BASE_SIZE)
+        array_keys = {ARRAY_PREFIX + name.encode() for name in content.arrays}
         with self.environment.begin_write() as transaction:
-            # If `is_log_unknown`, `records` has every array, so no logged delta is needed.
-            logged = self._read_log(transaction) if is_log_unknown else {}
-            for key, value in (logged | records | {BASE_KEY: add_checksum(base)}).items():
-                transaction.put(key, value)
+            # Without a base, `content` has every array, so no logged update is needed.
+            records = {} if content.base else self._read_log(transaction)
+            records |= content.logged_records | {BASE_KEY: add_checksum(base)}
+            for key in sorted(records):
+                transaction.put(key, records[key])
+            _delete_other_arrays(transaction, array_keys)
             if audit_keys := [key for key in records if key.startswith(AUDIT_PREFIX)]:
                 _delete_old_audit_records(transaction, int.from_bytes(max(audit_keys)[-8:], "big"))
-        return base
+        content.base, content.number, content.logged_records = base, 0, {}
 
     def _read_log(
         self, transaction: lmdb.Transaction, with_arrays: bool = False
@@ -241,17 +275,31 @@ class CheckpointStore:
         if (value := transaction.get(BASE_KEY)) is None:
             return {}
         records: dict[bytes, bytes] = {}
-        coders: dict[bytes, DeltaCoder] = {}
+        buffers: dict[bytes, bytearray] = {}  # of the arrays that have updates
+        decoders: dict[bytes, DeltaDecoder] = {}
+
+        def get_value(key: bytes) -> bytes:
+            return records.get(key) or bytes(transaction.get(key) or b"")
+
         for entry in self._log.read_entries(bytes(verify_checksum(value, self.directory))):
             records |= entry.records
-            coders = {key: coder for key, coder in coders.items() if key not in entry.records}
-            for key, delta in entry.deltas.items() if with_arrays else ():
-                previous = records.get(key) or bytes(transaction.get(key) or b"")
-                if len(previous) != 4 * len(delta[0]):
-                    raise CorruptStoreError(f"store {self.directory} is corrupt: size of {key!r}")
-                coder = coders[key] = coders.get(key) or DeltaCoder(previous)
-                records[key] = coder.decode_delta(delta)
-        return records
+            for key in entry.records:
+                buffers.pop(key, None)
+                decoders.pop(key, None)
+            for key, patch in entry.patches.items():
+                records[key] = decode_patch(records[key], patch)
+            try:
+                for key, update in entry.updates.items() if with_arrays else ():
+                    buffers[key] = buffers.get(key) or bytearray(get_value(key))
+                    replay_update(buffers[key], update)
+                for key, delta in entry.legacy_deltas.items() if with_arrays else ():
+                    decoders[key] = decoders.get(key) or DeltaDecoder(get_value(key))
+                    records[key] = decoders[key].decode_delta(delta)
+            except ValueError as error:
+                raise CorruptStoreError(
+                    f"store {self.directory} is corrupt: size of {key!r}"
+                ) from error
+        return records | {key: bytes(buffer) for key, buffer in buffers.items()}
 
     def _decode_value(self, value: bytes | memoryview, record_type: type[Record]) -> Record:
         payload = verify_checksum(value, self.directory)
@@ -271,6 +319,14 @@ def initialize_checkpoints(state_directory: Path) -> None:
             store.set_provenance(Provenance.NEW)
     finally:
         store.close()
+
+
+def _delete_other_arrays(transaction: lmdb.Transaction, kept_keys: set[bytes]) -> None:
+    cursor = transaction.cursor()
+    keys = cursor.iternext(values=False) if cursor.set_range(ARRAY_PREFIX) else ()
+    for key in {bytes(key) for key in keys} - kept_keys:
+        if key.startswith(ARRAY_PREFIX):
+            transaction.delete(key)
 
 
 def _delete_old_audit_records(transaction: lmdb.Transaction, step_count: int) -> None:

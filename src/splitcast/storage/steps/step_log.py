@@ -7,6 +7,7 @@ from a torn one. See journal/step-log.md.
 
 import os
 import struct
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -15,17 +16,19 @@ from msgspec import Struct, msgpack
 from splitcast.errors import CorruptStoreError, StorageError, StoreRemovedError
 from splitcast.storage.common.checksums import compute_checksum
 from splitcast.storage.common.commit_marker import CommitMarker
-from splitcast.storage.common.deltas import Delta
+from splitcast.storage.common.legacy_deltas import Delta
 from splitcast.system.files import PRIVATE_MODE, replace_file
 
 LOG_FILE = "steps.log"
 LOG_MARKER_FILE = "steps.marker"
-FORMAT_VERSION = 2
-LOG_SIZE = 4 << 20  # the file grows to it once; an overwrite spares the file system a commit
+FORMAT_VERSION = 3
 PAGE_SIZE = 4096
-MAX_ENTRY_COUNT = 255
+# The file grows by this much at once, and never shrinks. A write that does not extend it needs no
+# commit of the file system's journal, which costs a second flush.
+GROWTH_SIZE = 256 << 10
+MAX_ENTRY_COUNT = 3600
 VERSION_1_OFFSETS = (0, 256 << 10)  # of two slots, each with all records since the base
-BASE_SIZE = 7  # with an entry's number, it fits the marker
+BASE_SIZE = 7
 HEADER = struct.Struct("<8sI")  # the checksum and size of the entry
 READ_ATTEMPT_COUNT = 3  # another process may be appending an entry
 
@@ -35,7 +38,10 @@ class LogEntry(Struct, array_like=True):
     base: bytes  # the random id of the LMDB commit
     number: int  # 1 for the first step after the base
     records: dict[bytes, bytes]  # as LMDB would store them
-    deltas: dict[bytes, Delta] = {}  # of further records, from their previous values
+    # Further records, each as its difference from the previous value:
+    legacy_deltas: dict[bytes, Delta] = {}  # only in format 2
+    updates: dict[bytes, bytes] = {}  # for `replay_update`
+    patches: dict[bytes, bytes] = {}  # for `decode_patch`
 
 
 class StepLog:
@@ -49,21 +55,26 @@ class StepLog:
         self._name = os.fsencode(self.path)
         self._marker = CommitMarker(directory, LOG_MARKER_FILE)
         self._file: tuple[int, os.stat_result] | None = None
-        self._buffer = bytearray()
         self._end = 0  # of the newest entry
+        self._file_size = 0
 
-    def append_entry(self, entry: LogEntry) -> bool:
-        """Return True once `entry` is durable, or False if it does not fit or there is no file."""
-        buffer, offset = self._buffer, self._end if entry.number > 1 else 0
-        _ENCODER.encode_into(entry, buffer, HEADER.size)
-        checksum = compute_checksum(memoryview(buffer)[HEADER.size :])
-        HEADER.pack_into(buffer, 0, checksum, len(buffer) - HEADER.size)
-        buffer += bytes(-len(buffer) % PAGE_SIZE)  # a partial page would have to be read first
-        self._end = offset + len(buffer)
-        if self._end > LOG_SIZE or entry.number > MAX_ENTRY_COUNT or not self._open_file():
+    def append_entries(self, entries: Sequence[LogEntry], capacity: int) -> bool:
+        """Return True once `entries` are durable, after one flush.
+
+        Return False if the file is unavailable or would exceed `capacity` bytes. Also return False
+        for entries that would take a large part of it, since the next commit writes them again.
+        """
+        data, offset = bytearray(), self._end if entries[0].number > 1 else 0
+        for entry in entries:
+            payload = _ENCODER.encode(entry)
+            data += HEADER.pack(compute_checksum(payload), len(payload))
+            data += payload
+            data += bytes(-len(data) % PAGE_SIZE)  # a partial page would have to be read first
+        self._end = offset + len(data)
+        if self._end > capacity or len(data) > capacity // 8 or not self._open_file():
             return False
-        self._write_buffer(offset)
-        self._marker.write_id(_get_marker_prefix(entry.base) << 8 | entry.number)
+        self._write_pages(data, offset)
+        self._marker.write_id(_get_marker_id(entries[-1].base) + entries[-1].number)
         return True
 
     def _open_file(self) -> bool:
@@ -73,16 +84,23 @@ class StepLog:
                     replace_file(self.path, b"", PRIVATE_MODE)
                 descriptor = os.open(self.path, os.O_WRONLY | os.O_DSYNC)
                 self._file = descriptor, os.fstat(descriptor)
-                # The file may be cached as one large page, all of which each write would dirty.
-                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+                self._file_size = self._file[1].st_size
+                _drop_cached_pages(descriptor)
         return self._file is not None
 
-    def _write_buffer(self, offset: int) -> None:
+    def _write_pages(self, data: bytearray, offset: int) -> None:
         assert self._file
-        (descriptor, file_stat), buffer = self._file, self._buffer
+        descriptor, file_stat = self._file
+        size = len(data)
+        if is_growing := offset + size > self._file_size:
+            data += bytes(-(offset + size) % GROWTH_SIZE)
         try:
-            if os.pwrite(descriptor, buffer, offset) < len(buffer):
+            # A nearly full disk may have room for the entries alone.
+            if (written_size := os.pwrite(descriptor, data, offset)) < size:
                 raise OSError("the write is incomplete")
+            if is_growing:
+                self._file_size = offset + written_size
+                _drop_cached_pages(descriptor)
             is_linked = os.path.samestat(os.stat(self._name), file_stat)
         except FileNotFoundError:
             is_linked = False
@@ -94,10 +112,10 @@ class StepLog:
     def read_entries(self, base: bytes) -> list[LogEntry]:
         """Return the entries that follow `base`, oldest first."""
         for _ in range(READ_ATTEMPT_COUNT):
-            prefix, confirmed_number = divmod(self._marker.read_id(), 1 << 8)
+            confirmed_number = self._marker.read_id() - _get_marker_id(base)
             entries = self._scan_file(base)
             number = entries[-1].number if entries else 0
-            if prefix != _get_marker_prefix(base) or number >= confirmed_number:
+            if not number < confirmed_number <= MAX_ENTRY_COUNT:  # or it is another base's marker
                 return entries
         raise CorruptStoreError(
             f"store {self.path.parent} is corrupt: {LOG_FILE} has {number} of {confirmed_number} "
@@ -143,8 +161,14 @@ class StepLog:
         return entry, HEADER.size + size
 
 
-def _get_marker_prefix(base: bytes) -> int:
-    return int.from_bytes(base, "little")
+def _get_marker_id(base: bytes) -> int:
+    """The marker holds the sum of this and the number of the newest confirmed entry."""
+    return int.from_bytes(base, "little") << 8
+
+
+def _drop_cached_pages(descriptor: int) -> None:
+    """Linux may cache a large write or read as one large page, all of which each write dirties."""
+    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 _ENCODER = msgpack.Encoder()

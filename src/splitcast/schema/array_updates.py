@@ -1,0 +1,71 @@
+"""Immutable float32 arrays whose successive versions are defined by small records.
+
+An update adds `scale * level` to every `stride`-th value, with one signed byte per level. The model
+uses only what `add_change` returns, so the update is the exact difference, and a store or a replica
+needs nothing else. Replaying it takes one multiplication and one addition per value, which IEEE 754
+rounds alike on every CPU. journal/step-record.md compares the alternatives.
+"""
+
+import struct
+
+import numpy as np
+import xxhash
+
+from splitcast.schema.arrays import Floats
+
+MAX_LEVEL = 127
+MIN_SCALE = 1e-20  # keeps the products out of the subnormal range, which a CPU may flush to zero
+_HEADER = struct.Struct("<BBf")  # start, stride, scale
+
+
+class UpdatedBytes(bytes):
+    """An array's data, with the `update` that produced it from that of `previous_checksum`."""
+
+    update: bytes
+    checksum: bytes
+    previous_checksum: bytes
+
+
+def freeze_array(array: Floats) -> Floats:
+    """Return a copy in immutable bytes, which every checkpoint can share without comparing it."""
+    return np.ndarray(array.shape, array.dtype, array.tobytes())
+
+
+def add_change(frozen: Floats, change: Floats, start: int = 0, stride: int = 1) -> Floats:
+    """Return the flat `frozen` with `change` added to `[start::stride]`.
+
+    `change` is rounded to 1/MAX_LEVEL of its largest magnitude. `frozen` is a result of this
+    function or of `freeze_array`.
+    """
+    scale = max(float(np.abs(change).max(initial=0)) / MAX_LEVEL, MIN_SCALE)
+    levels = np.rint(change * (1 / scale)).astype(np.int8)
+    previous: object = frozen.base
+    assert isinstance(previous, bytes), "the array is not frozen"
+    data = apply_update(previous, _HEADER.pack(start, stride, scale) + levels.tobytes())
+    return np.ndarray(frozen.shape, np.float32, data)
+
+
+def apply_update(previous: bytes, update: bytes) -> UpdatedBytes:
+    replay_update(buffer := bytearray(previous), update)
+    data = UpdatedBytes(buffer)
+    data.update, data.previous_checksum = update, get_checksum(previous)
+    data.checksum = xxhash.xxh3_64_digest(data)
+    return data
+
+
+def replay_update(buffer: bytearray, update: bytes) -> None:
+    """Change `buffer` in place. Raise ValueError if `update` is for another size."""
+    start, stride, scale = _HEADER.unpack_from(update)
+    values = np.frombuffer(buffer, "<f4")[start::stride]
+    values += np.frombuffer(update, np.int8, offset=_HEADER.size) * np.float32(scale)
+
+
+def find_update(previous: bytes, data: bytes) -> bytes | None:
+    """Return the update that turns `previous` into `data`, if `data` was made by one."""
+    if isinstance(data, UpdatedBytes) and data.previous_checksum == get_checksum(previous):
+        return data.update
+    return None
+
+
+def get_checksum(data: bytes) -> bytes:
+    return data.checksum if isinstance(data, UpdatedBytes) else xxhash.xxh3_64_digest(data)
