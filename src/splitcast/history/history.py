@@ -1,7 +1,8 @@
-"""A site's bounded, thread-safe window of screened readings."""
+"""The bounded, thread-safe window of the screened readings of one block of detectors."""
 
+import copy
 import threading
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import pairwise
 
 import numpy as np
@@ -26,11 +27,14 @@ READING_FLAGS = ("stale", "stuck", "closed", *SHIFT_FLAGS)
 WINDOW_SAMPLE_COUNT = 499  # prime, so that the samples cover every time of day
 MIN_SAMPLE_COUNT = 12
 
+_Rows = tuple[Integers, dict[Quantity, Floats]]  # row numbers, and their values [row, D]
+
 
 class History:
     """The last history_days of readings. Any thread may write or read.
 
     Readers never wait for screening. Until version changes, they may see a part of a write.
+    A change that may need days to be screened again is applied to a copy, so it delays no writer.
     """
 
     def __init__(
@@ -45,18 +49,32 @@ class History:
         self.detector_ids = tuple(detector_ids)
         self.grid = TimeGrid(parameters)
         self.version = 0
+        self.is_loaded = True  # false while its stored readings are still being loaded
         self.latest_timestamp: int | None = None
         self.annotations: Sequence[Annotation] = ()
-        self.needs_reload = False  # `_exclusions` has changed since readings were added
-        self._exclusions: frozenset[Period] = frozenset()
+        self.needs_reload = False  # `exclusions` has changed since readings were added
+        self.exclusions: frozenset[Period] = frozenset()  # whose readings are omitted
+        self.after_copy: Callable[[], object] = lambda: None  # a copy has replaced the readings
         self._has_input = False
         self._columns = {detector_id: index for index, detector_id in enumerate(detector_ids)}
-        self._aliases = aliases or {}
-        self._columns |= {alias: self._columns[key] for alias, key in self._aliases.items()}
+        self.aliases = aliases or {}
+        self._columns |= {alias: self._columns[key] for alias, key in self.aliases.items()}
         nearby = find_nearby_detectors(detector_ids, links)
         self._readings = ScreenedReadings(parameters, self.grid, nearby)
         self._health: tuple[object, FeedHealth] | None = None
         self._write_lock = threading.RLock()
+        self._copy_lock = threading.RLock()  # taken before _write_lock
+        self._concurrent_writes: list[_Rows] | None = None  # which the current copy lacks
+
+    @property
+    def blocks(self) -> tuple["History"]:
+        """The blocks of a site that has only this one, as `SiteHistory` lists them."""
+        return (self,)
+
+    @property
+    def nearby(self) -> Integers:
+        """The result of `find_nearby_detectors` for the current links."""
+        return self._readings.screener.nearby
 
     def add_readings(self, block: ReadingBlock) -> None:
         """Merge block. NaN values, unknown detectors and rows before the window are ignored."""
@@ -77,14 +95,12 @@ class History:
         is_changed = False
         try:
             for block in blocks:
-                rows, values = self._align_block(block)
-                days = rows * self.grid.interval_s // DAY_S
-                day_starts = [0, *(days[1:] != days[:-1]).nonzero()[0] + 1] if len(rows) else []
-                for start, stop in pairwise([*day_starts, len(rows)]):
-                    day_values = {quantity: item[start:stop] for quantity, item in values.items()}
+                for rows, values in self._split_days(block):
                     with self._write_lock:
-                        is_newer = rows[start] > self._readings.targets.latest_row
-                        is_changed |= self._readings.write_rows(rows[start:stop], day_values)
+                        if (writes := self._concurrent_writes) is not None:
+                            writes.append((rows, values))
+                        is_newer = rows[0] > self._readings.targets.latest_row
+                        is_changed |= self._readings.write_rows(rows, values)
                         if is_newer and self._readings.snapshot is None:
                             self._publish_changes()
                             is_changed = False
@@ -92,32 +108,86 @@ class History:
             if is_changed:
                 self._publish_changes()
 
+    def add_old_blocks(self, blocks: Iterable[ReadingBlock]) -> None:
+        """Like add_blocks, on a copy. A concurrent write of the same reading takes precedence."""
+
+        def write_blocks(readings: ScreenedReadings) -> None:
+            for block in blocks:
+                for rows, values in self._split_days(block):
+                    readings.write_rows(rows, values)
+
+        self._update_copy(write_blocks)
+
+    def add_unscreened_readings(self, block: ReadingBlock) -> None:
+        """Fill a history that no other thread uses. Call screen_readings after the last block."""
+        for rows, values in self._split_days(block):
+            self._readings.write_rows(rows, values, is_deferred=True)
+
+    def screen_readings(self) -> None:
+        """Screen what add_unscreened_readings has added."""
+        self._publish_changes()
+
+    def compare_readings(
+        self, block: ReadingBlock, times: range = range(0)
+    ) -> tuple[ReadingBlock, bool]:
+        """Return the rows of block that would change a reading, and whether it lacks one at times.
+
+        times are Unix seconds. Unless they are empty, they contain all timestamps of block.
+        """
+        rows, values = self._align_block(block)
+        interval_s = self.grid.interval_s
+        span = range(-(-times.start // interval_s), -(-times.stop // interval_s))
+        is_changed, has_extra = self._readings.compare_rows(rows, values, span)
+        values = {quantity: array[is_changed] for quantity, array in values.items()}
+        return ReadingBlock(rows[is_changed] * interval_s, self.detector_ids, values), has_extra
+
     def set_annotations(self, annotations: Sequence[Annotation]) -> None:
         """Replace the operator's annotations, and screen the affected readings again."""
         periods, exclusions = resolve_annotations(annotations, self._columns, self.grid.interval_s)
-        with self._write_lock:
+        with self._copy_lock:
             self.annotations = annotations
-            self.needs_reload |= self._has_input and exclusions != self._exclusions
-            self._exclusions = exclusions
+            self.needs_reload |= self._has_input and exclusions != self.exclusions
+            self.exclusions = exclusions
             if periods != self._readings.screener.periods:
-                self._readings.set_periods(periods)
-                self._publish_changes()
+                self._update_copy(lambda readings: readings.set_periods(periods))
 
     def set_links(self, links: Iterable[Link]) -> None:
-        """Replace the road graph, and screen the window again if this site's part differs."""
-        nearby = find_nearby_detectors(self.detector_ids, links)
-        with self._write_lock:
-            self._readings.set_nearby(nearby)
-            self._publish_changes()
+        """Replace the road graph, and screen the window again if this block's part differs."""
+        self.set_nearby(find_nearby_detectors(self.detector_ids, links))
+
+    def set_nearby(self, nearby: Integers) -> None:
+        with self._copy_lock:
+            if not np.array_equal(nearby, self.nearby):
+                self._update_copy(lambda readings: readings.set_nearby(nearby))
+
+    def create_empty_copy(self) -> "History":
+        """Return a history without readings, with the same detectors, links and annotations."""
+        other = History(self.parameters, self.detector_ids, (), self.aliases)
+        other.set_nearby(self.nearby)
+        other.set_annotations(self.annotations)
+        return other
 
     def replace_state(self, other: "History") -> None:
         """Take over the readings of other. The annotations and links stay."""
-        with self._write_lock:
+        with self._copy_lock:
             other._readings.set_periods(self._readings.screener.periods)
-            other._readings.set_nearby(self._readings.screener.nearby)
-            self._readings, self._has_input = other._readings, True
-            self.needs_reload = other._exclusions != self._exclusions
-            self._publish_changes()
+            other._readings.set_nearby(self.nearby)
+            other._readings.update_means()
+            with self._write_lock:
+                self._readings, self._has_input = other._readings, other._has_input
+                self.needs_reload = self._has_input and other.exclusions != self.exclusions
+                self.is_loaded = True
+                self._publish_changes()
+
+    def exchange_readings(self, exchange: Callable[[ScreenedReadings], ScreenedReadings]) -> None:
+        """Replace the readings by the result of exchange, which no write runs concurrently with.
+
+        The version stays, so that result must be equal to its argument, or the history unused.
+        """
+        with self._copy_lock, self._write_lock:
+            self._readings, self._has_input = exchange(self._readings), True
+            latest_row, self._health = self._readings.targets.latest_row, None
+            self.latest_timestamp = latest_row * self.grid.interval_s if latest_row >= 0 else None
 
     def export_snapshot(self) -> bytes | None:
         """Return the results of screening, if a complete day has changed since the last call."""
@@ -313,10 +383,38 @@ class History:
             latest_row = self._readings.targets.latest_row
             self.latest_timestamp = latest_row * self.grid.interval_s if latest_row >= 0 else None
             self.version += 1
+            self._health = None  # which would keep replaced readings in memory
 
-    def _align_block(self, block: ReadingBlock) -> tuple[Integers, dict[Quantity, Floats]]:
+    def _update_copy(self, update: Callable[[ScreenedReadings], object]) -> None:
+        """Apply update to a copy of the readings, screen that, and replace the readings by it."""
+        with self._copy_lock:
+            with self._write_lock:
+                grid = self._readings.grid  # whose cache other threads extend
+                readings = copy.deepcopy(self._readings, {id(grid): grid})
+                self._concurrent_writes = []
+            try:
+                update(readings)
+                readings.update_means()
+                with self._write_lock:
+                    for rows, values in self._concurrent_writes:
+                        readings.write_rows(rows, values)
+                    readings.update_means()
+                    self._readings = readings
+                    self._publish_changes()
+            finally:
+                self._concurrent_writes = None
+        self.after_copy()
+
+    def _split_days(self, block: ReadingBlock) -> Iterator[_Rows]:
+        rows, values = self._align_block(block)
+        days = rows * self.grid.interval_s // DAY_S
+        day_starts = [0, *(days[1:] != days[:-1]).nonzero()[0] + 1] if len(rows) else []
+        for start, stop in pairwise([*day_starts, len(rows)]):
+            yield rows[start:stop], {key: item[start:stop] for key, item in values.items()}
+
+    def _align_block(self, block: ReadingBlock) -> _Rows:
         """Return the rows of block that have a reading, and their values in this site's columns."""
-        block = resolve_aliases(block, self._aliases)
+        block = resolve_aliases(block, self.aliases)
         aligned = dict(block.values)
         if block.detector_ids != self.detector_ids:
             sources = [i for i, name in enumerate(block.detector_ids) if name in self._columns]
@@ -326,7 +424,7 @@ class History:
                 aligned[quantity] = np.full(shape, np.nan, np.float32)
                 aligned[quantity][:, columns] = values[:, sources]
         self._has_input = True
-        if (exclusions := self._exclusions) and len(block.timestamps):
+        if (exclusions := self.exclusions) and len(block.timestamps):
             rows = block.timestamps // self.grid.interval_s
             is_excluded = mark_periods(exclusions, "unknown_period", rows, len(self.detector_ids))
             aligned = {x: np.where(is_excluded, np.float32(np.nan), y) for x, y in aligned.items()}

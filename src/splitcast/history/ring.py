@@ -1,31 +1,47 @@
 """A ring buffer of per-detector values, addressed by row number (timestamp // interval_s)."""
 
 import threading
+from functools import cache
 from typing import Any
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from splitcast.schema.arrays import Integers
+from splitcast.schema.arrays import Floats, Integers
 
 NO_ROW = np.iinfo(np.int64).max  # later than every row
+MISSING_CODE = np.iinfo(np.uint16).max
+MIN_COMPARED_ROW_COUNT = 64  # a longer write that changes nothing leaves mapped pages clean
 
 
 class Ring:
     """The capacity rows that end with latest_row. Every other row reads as fill_value.
 
-    One thread may write while others read.
+    One thread may write while others read. With a denominator, float32 values take 2 bytes for as
+    long as each is exactly a 16-bit integer divided by it. Reads are the same either way.
     """
 
     def __init__(
-        self, capacity: int, width: int, dtype: DTypeLike, fill_value: float = np.nan
+        self,
+        capacity: int,
+        width: int,
+        dtype: DTypeLike,
+        fill_value: float = np.nan,
+        denominator: int = 0,
     ) -> None:
-        self.capacity = capacity
+        self.capacity, self.dtype = capacity, np.dtype(dtype)
         self.latest_row = -1
-        self._fill_value = fill_value
+        self._denominator = denominator
+        self._fill_value = MISSING_CODE if denominator else fill_value
         self._lock = threading.Lock()
-        # The extra last row stands for every row outside the window.
-        self._values = np.full((capacity + 1, width), fill_value, dtype)
+        # The last row stands for every row outside the window. advance_to allocates the others.
+        self._values = np.full((1, width), self._fill_value, np.uint16 if denominator else dtype)
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {name: value for name, value in vars(self).items() if name != "_lock"}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state, _lock=threading.Lock())
 
     def advance_to(self, row: int) -> None:
         """Make row the latest row, unless a later one is."""
@@ -33,7 +49,9 @@ class Ring:
             with self._lock:
                 reused = range(max(self.latest_row, row - self.capacity) + 1, row + 1)
                 was_empty, self.latest_row = self.latest_row < 0, row
-                if not was_empty:
+                if was_empty:
+                    self._values = self._values.repeat(self.capacity + 1, axis=0)
+                else:
                     self._values[self._find_indices(reused)] = self._fill_value
 
     def read_rows(
@@ -41,18 +59,39 @@ class Ring:
     ) -> NDArray[Any]:
         """Return a new array [*rows.shape, width], or [*rows.shape, 1] for a column per row."""
         with self._lock:
-            indices = self._find_indices(rows)
+            indices, denominator = self._find_indices(rows), self._denominator
             if column is not None:
-                return self._values[indices, column, None].copy()
-            if isinstance(indices, slice):
-                return self._values[indices].copy()
-            return self._values.take(indices, axis=0)
+                stored = self._values[indices, column, None].copy()
+            elif isinstance(indices, slice):
+                stored = self._values[indices].copy()
+            else:
+                stored = self._values.take(indices, axis=0)
+        return _decode_values(stored, denominator) if denominator else stored
 
     def write_rows(self, rows: Integers | range, values: NDArray[Any]) -> None:
         """Store values [len(rows), width]. Rows outside the window are ignored."""
+        stored = self._encode_values(values.astype(self.dtype, copy=False))
         with self._lock:
-            self._values[self._find_indices(rows)] = values
-            self._values[self.capacity] = self._fill_value
+            indices = self._find_indices(rows)
+            is_long = len(rows) >= MIN_COMPARED_ROW_COUNT
+            if not (is_long and self._values[indices].tobytes() == stored.tobytes()):
+                self._values[indices] = stored
+                self._values[-1] = self._fill_value
+
+    def _encode_values(self, values: NDArray[Any]) -> NDArray[Any]:
+        """Return values as they are stored. One that has no code converts the ring to float32."""
+        if not self._denominator:
+            return values
+        scaled: Floats = np.rint(np.fmin(values * self._denominator, MISSING_CODE))
+        codes = scaled.astype(np.uint16)
+        # Only a NaN differs from its decoded value.
+        differences = _decode_values(codes, self._denominator) != values
+        if np.count_nonzero(differences) == np.count_nonzero(values != values):
+            return codes
+        decoded = _decode_values(self._values, self._denominator)
+        with self._lock:
+            self._values, self._denominator, self._fill_value = decoded, 0, np.nan
+        return values
 
     def _find_indices(self, rows: Integers | range) -> Integers | slice:
         """A range of consecutive rows is usually a slice, which is several times faster."""
@@ -61,8 +100,19 @@ class Ring:
             is_inside = (
                 self.latest_row - self.capacity < rows.start <= rows.stop <= self.latest_row + 1
             )
-            if is_inside and start + len(rows) <= self.capacity:
+            if is_inside and start + len(rows) < len(self._values):
                 return slice(start, start + len(rows))
             rows = np.arange(rows.start, rows.stop)
         ages = (self.latest_row - rows).view(np.uint64)
-        return np.where(ages < self.capacity, rows % self.capacity, self.capacity)
+        return np.where(ages < len(self._values) - 1, rows % self.capacity, -1)
+
+
+def _decode_values(codes: NDArray[np.uint16], denominator: int) -> Floats:
+    return _create_value_table(denominator).take(codes, mode="wrap")  # the fastest mode
+
+
+@cache
+def _create_value_table(denominator: int) -> Floats:
+    table = np.arange(MISSING_CODE + 1, dtype=np.float32) / np.float32(denominator)
+    table[MISSING_CODE] = np.nan
+    return table

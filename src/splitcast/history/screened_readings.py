@@ -1,11 +1,12 @@
 """The readings of the window, their causes, and the bin means of the usable ones."""
 
+import math
 from collections.abc import Callable, Mapping
 
 import numpy as np
 
 from splitcast.history.periods import Period, find_newest_starts, find_period_starts, mark_periods
-from splitcast.history.ring import NO_ROW, Ring
+from splitcast.history.ring import MISSING_CODE, NO_ROW, Ring
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
 from splitcast.history.screening.rules import ERROR_CODES
 from splitcast.history.screening.screener import BLOCK_SIZE, Screener
@@ -41,7 +42,8 @@ class ScreenedReadings:
         self.window_rows = parameters.history_days * self._rows_per_day
         self._run_rows = max(6, HOUR_S // grid.interval_s)
         # One more day, because screening can resume only at the start of the window's first day.
-        self.targets = Ring(self.window_rows + self._rows_per_day, self._width, np.float32)
+        capacity = self.window_rows + self._rows_per_day
+        self.targets = Ring(capacity, self._width, np.float32, denominator=1)
         self._readings: dict[Quantity, Ring] = {self.target: self.targets}
         self.means: dict[Quantity, Ring] = {}  # of the bin that ends with each row
         self._hour_bins = max(1, HOUR_S // grid.bin_s)
@@ -56,12 +58,17 @@ class ScreenedReadings:
         # The rows from which a shift of the target, and one of speed, is visible.
         self._shift_rows = NO_ROW, NO_ROW
 
-    def write_rows(self, rows: Integers, values: Mapping[Quantity, Floats]) -> bool:
-        """Merge values [len(rows), D] of at most one day. Return false if all have expired."""
+    def write_rows(
+        self, rows: Integers, values: Mapping[Quantity, Floats], is_deferred: bool = False
+    ) -> bool:
+        """Merge values [len(rows), D] of at most one day. Return false if all have expired.
+
+        With is_deferred, earlier rows are not screened first, although they may expire.
+        """
         latest_row = self.targets.latest_row
         if rows[-1] <= latest_row - self.targets.capacity:
             return False
-        if rows[-1] > latest_row and self.snapshot is None:
+        if rows[-1] > latest_row and self.snapshot is None and not is_deferred:
             self.update_means()  # before rows that wait for screening expire
         first_row, last_row = int(rows[0]), int(rows[-1])
         span = range(first_row, last_row + 1) if last_row - first_row == len(rows) - 1 else rows
@@ -91,6 +98,39 @@ class ScreenedReadings:
         self._first_row = min(self._first_row, first_row)
         self._invalidate_from(first_row)
         return True
+
+    def compare_rows(
+        self, rows: Integers, values: Mapping[Quantity, Floats], span: range
+    ) -> tuple[Booleans, bool]:
+        """Return the rows that write_rows would change, and if span has a reading not in values.
+
+        values are [len(rows), D], and span is empty or contains all rows.
+        """
+        latest_row = self.targets.latest_row
+        is_changed, has_extra = rows > latest_row, False
+        for quantity in values.keys() - self._readings.keys():
+            is_changed |= (values[quantity] >= 0).any(axis=1)
+        for quantity, ring in list(self._readings.items()):
+            is_derived = quantity == self.target == "speed"  # see the end of write_rows
+            common_count = 0
+            if (update := values.get(quantity)) is not None:
+                is_present, stored = update >= 0, ring.read_rows(rows)
+                if is_derived:
+                    is_present &= ~find_empty_intervals(self._readings, rows)
+                if quantity != self.target:
+                    update = np.where(_find_invalid_covariates(update, quantity), np.nan, update)
+                is_stored = ~np.isnan(stored)
+                is_equal = np.where(
+                    is_stored, stored == update.astype(ring.dtype), update != update
+                )
+                is_changed |= (is_present & ~is_equal).any(axis=1)
+                common_count = int(np.count_nonzero(is_present & is_stored))
+            if span:
+                is_stored = ~np.isnan(ring.read_rows(span))
+                if is_derived:
+                    is_stored &= ~find_empty_intervals(self._readings, span)
+                has_extra |= bool(np.count_nonzero(is_stored) > common_count)
+        return is_changed & (rows > latest_row - self.targets.capacity), has_extra
 
     def set_periods(self, periods: frozenset[Period]) -> None:
         for period in periods ^ self.screener.periods:
@@ -306,8 +346,14 @@ class ScreenedReadings:
         if quantity == "speed" != self.target:
             self.screener.add_speed_columns()
         self._readings.setdefault(quantity, Ring(self.targets.capacity, self._width, dtype))
+        row_count = self.grid.rows_per_bin
+        # A mean of whole counts is a multiple of 1 / denominator, whichever of them are missing.
+        denominator = math.lcm(*range(1, row_count + 1)) if quantity == self.target else 0
         self.means[quantity] = Ring(
-            self.window_rows + self.grid.rows_per_bin - 1, self._width, dtype
+            self.window_rows + row_count - 1,
+            self._width,
+            dtype,
+            denominator=denominator if denominator < MISSING_CODE else 1,
         )
 
     def _write_means(self, start: int, stop: int) -> None:

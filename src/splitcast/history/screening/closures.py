@@ -33,6 +33,19 @@ def find_nearby_detectors(detector_ids: Sequence[str], links: Iterable[Link]) ->
     return nearby[:, (nearby < len(columns)).any(axis=0)]
 
 
+def select_block_links(
+    partition: Sequence[Sequence[str]], links: Iterable[Link]
+) -> list[list[Link]]:
+    """Return, for the ids of each block, the links that `find_nearby_detectors` needs."""
+    block_indexes = {key: index for index, keys in enumerate(partition) for key in keys}
+    selected: list[list[Link]] = [[] for _ in partition]
+    for link in links:
+        for index in {block_indexes.get(link.from_detector), block_indexes.get(link.to_detector)}:
+            if index is not None:
+                selected[index].append(link)
+    return selected
+
+
 class Traffic(NamedTuple):
     """The state of each detector, each [row, D]."""
 
