@@ -10,12 +10,15 @@ import threading
 import weakref
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
+from functools import cached_property
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
 import uvloop
 
 from splitcast.history.history import History
+from splitcast.ingest.service import ReadingService, SubmissionObserver
 from splitcast.ipc.tags import Tags
 from splitcast.region.certificates import generate_api_identity
 from splitcast.region.manifest import Manifest, SiteEntry
@@ -107,7 +110,7 @@ def encode_post(
     return encode_request(f"/v1/readings{query}", "POST", token, body, headers)
 
 
-class FakeBackend:
+class FakeBackend(SubmissionObserver):
     def __init__(self, directory, https):
         self.required_options = []
         # While it is bound, the kernel assigns the port to no other socket.
@@ -215,17 +218,19 @@ class FakeBackend:
         path = self.configuration.directory / name
         path.write_bytes(transform(path.read_bytes() if path.exists() else b""))
 
-    def preview_operation(self, operation):
-        return OperationResult()
+    @cached_property
+    def reading_service(self):
+        """Tests may replace `store_post` at any time."""
+        store = SimpleNamespace(interval_s=60)
+        service = ReadingService(store, None, lambda _: OperationResult(), self)
+        service._post_writer = self
+        return service
 
-    def observe_post(self, readings):
-        self.required_options += readings.list_required_options()
+    def observe_submission(self, submission):
+        self.required_options += submission.required_options
 
     def report_required_options(self, options):
         self.required_options += options
-
-    def count_posted_rows(self, accepted_count, rejection_counts, unknown_ids):
-        pass
 
     def store_post(self, contents, request_id, arrival_time):
         self.store_call_count += 1

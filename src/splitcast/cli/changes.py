@@ -14,6 +14,7 @@ from splitcast.cli.options import allow_outdated_option, directory_argument
 from splitcast.cli.progress import create_progress
 from splitcast.errors import InputError
 from splitcast.ingest.samples.timestamps import format_timestamp
+from splitcast.ingest.service import ReadingService
 from splitcast.region.detector_ids import split_detector_ids
 from splitcast.region.documents import get_document_directory
 from splitcast.region.local_time import parse_local_time
@@ -72,14 +73,32 @@ class ReadingEditor:
                 )
 
     def run_operations(self, operations: Iterable[Operation], dry_run: bool) -> OperationResult:
+        with self._track_progress(dry_run) as writer:
+            return run_operations(writer, operations)
+
+    @contextmanager
+    def _track_progress(self, dry_run: bool) -> Iterator[OperationWriter]:
+        """Yield a function that applies or previews an operation, and advances a progress bar."""
         writer: OperationWriter = self.store.preview_operation if dry_run else self.writer
-        writer = add_aliases(writer, self._aliases)
         with create_progress() as progress:
-            description = "Counting" if dry_run else "Storing"
-            return run_operations(writer, progress.track(operations, description=description))
+            task = progress.add_task("Counting" if dry_run else "Storing", total=None)
+
+            def apply_operation(operation: Operation) -> OperationResult:
+                progress.advance(task)
+                return writer(operation)
+
+            yield add_aliases(apply_operation, self._aliases)
+
+    @contextmanager
+    def _open_service(self, dry_run: bool) -> Iterator[ReadingService]:
+        with self._track_progress(dry_run) as writer:
+            yield ReadingService(
+                self.store, writer, add_aliases(self.store.preview_operation, self._aliases)
+            )
 
     def count_import(self, blocks: Iterable[ReadingBlock | ReadingParts]) -> OperationResult:
-        return self.run_operations(self.planner.plan_import(blocks, ""), dry_run=True)
+        with self._open_service(dry_run=True) as service:
+            return service.store_import(blocks, len(self.detector_ids), "")
 
     def store_import(
         self,
@@ -87,8 +106,8 @@ class ReadingEditor:
         description: str,
         overwrite: bool = True,
     ) -> None:
-        operations = self.planner.plan_import(contents, description, overwrite)
-        result = self.run_operations(operations, dry_run=False)
+        with self._open_service(dry_run=False) as service:
+            result = service.store_import(contents, len(self.detector_ids), description, overwrite)
         click.echo(f"Stored: {self.describe_new_change(result)}", err=True)
         if result.kept:
             raise InputError(

@@ -1,9 +1,8 @@
 """The worker's side of the API: forwarded requests, and all of its changes of the readings."""
 
-import logging
 import threading
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator
 from concurrent import futures
 from contextlib import nullcontext
 from contextvars import ContextVar
@@ -11,36 +10,29 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from splitcast.errors import SplitcastError
 from splitcast.history.history import History
 from splitcast.http.request_parser import Request
-from splitcast.ingest.samples.report import ParsedReadings
+from splitcast.ingest.service import ReadingService
 from splitcast.ipc.channel import Channel
-from splitcast.ipc.interfaces import PostObserver, ServerInterface
-from splitcast.schema.readings import ReadingBlock, ReadingParts, resolve_aliases
+from splitcast.schema.readings import ReadingBlock, resolve_aliases
 from splitcast.settings.annotations import ANNOTATIONS_FILE
 from splitcast.settings.site_configuration import SiteConfiguration
 from splitcast.storage.readings.operations import Operation, OperationResult, StoreReadings
-from splitcast.storage.readings.post_writer import PostWriter
-from splitcast.storage.readings.posts import RequestKey
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.system.tuning import SwitchInterval
 from splitcast.worker.command_writer import CommandWriter, LocalCommandWriter
 from splitcast.worker.endpoints.routes import answer_worker_request
 from splitcast.worker.monitors.screening_monitor import ScreeningMonitor
 from splitcast.worker.period_guard import PeriodGuard
+from splitcast.worker.post_reporter import PostReporter
 from splitcast.worker.runtime import SiteRuntime
 from splitcast.worker.screening_file import ScreeningFile
 from splitcast.worker.step_role import StepRole
-
-MIN_PLAUSIBLE_TIMESTAMP = 978_307_200  # 2001; a clock that was reset starts in 1970, 1980 or 2000
 
 LOAD_TIMEOUT_S = 1.0
 MAX_SHORT_POST_BYTES = 32_768  # parsed within a few milliseconds
 # Of this thread's request, until its first write. Its other writes have the stamp of that one.
 _JOB_ID = ContextVar("job_id", default=0)
-
-logger = logging.getLogger(__name__)
 
 
 class WorkerBackend:
@@ -59,12 +51,15 @@ class WorkerBackend:
         self.writer: CommandWriter = LocalCommandWriter(configuration.directory, readings)
         self.write_lock = threading.Lock()  # no local write is in progress when replication starts
         update_annotations = partial(self.update_file, ANNOTATIONS_FILE)
-        self._period_guard = PeriodGuard(self.get_history, self.read_blocks, update_annotations)
+        period_guard = PeriodGuard(self.get_history, self.read_blocks, update_annotations)
         self.switch_interval = SwitchInterval()
         screening_file = ScreeningFile(configuration.state_directory, readings)
         self.screening = ScreeningMonitor(configuration.directory, screening_file, self.get_history)
         self._loading_thread = futures.ThreadPoolExecutor(1, "loading")
-        self._post_writer = PostWriter(self.apply_operation, readings.interval_s)
+        observer = PostReporter(channel, period_guard, self.get_history)
+        self.reading_service = ReadingService(
+            readings, self.apply_operation, self.preview_operation, observer
+        )
 
     def answer_request(self, request: Request) -> bytes:
         if self.role and request.method in (b"GET", b"HEAD"):
@@ -93,44 +88,6 @@ class WorkerBackend:
 
     def preview_operation(self, operation: Operation) -> OperationResult:
         return self._readings.preview_operation(self._add_aliases(operation))
-
-    def observe_post(self, readings: ParsedReadings) -> None:
-        options = readings.list_required_options()
-        if readings.has_unconverted_speeds:
-            self._channel.send_notification(PostObserver.report_unconverted_speeds)
-        try:
-            rows, detector_ids = readings.posted_rows, readings.expected_detectors
-            self._period_guard.observe_post(rows, detector_ids, time.time())
-        except (SplitcastError, OSError) as error:  # the next post repeats it
-            logger.warning("unknown period not recorded", extra={"cause": str(error)})
-            options.append("source_interval")
-        if options:
-            self.report_required_options(options)
-
-    def report_required_options(self, options: list[str]) -> None:
-        self._channel.send_notification(PostObserver.report_required_options, options)
-
-    def count_posted_rows(
-        self, accepted_count: int, rejection_counts: Mapping[str, int], unknown_ids: list[str]
-    ) -> None:
-        self._channel.attach_notification(
-            PostObserver.count_rows, accepted_count, rejection_counts, unknown_ids
-        )
-        latest_reading = self.get_history().latest_timestamp
-        self._channel.attach_notification(ServerInterface.report_latest_reading, latest_reading)
-
-    def store_post(
-        self, contents: list[ReadingParts], key: RequestKey | None, arrival_time: float
-    ) -> OperationResult:
-        result = self._post_writer.store_post(contents, key, arrival_time)
-        if result.overwritten:
-            self._channel.send_notification(PostObserver.count_overwrites, result)
-        for item in contents:
-            if len(times := item.block.timestamps) and times[0] < MIN_PLAUSIBLE_TIMESTAMP:
-                self._channel.send_notification(
-                    PostObserver.report_misdated_readings, int(times[0])
-                )
-        return result
 
     def apply_operation(self, operation: Operation) -> OperationResult:
         """Every change that this process makes to the reading store passes through here."""

@@ -15,10 +15,10 @@ import pytest
 from splitcast.errors import ReplicaUnavailableError
 from splitcast.http.authentication import Grant
 from splitcast.http.responses import HttpError
+from splitcast.ingest.service import ReadingService
 from splitcast.storage.readings import posts
 from splitcast.storage.readings.changes import ChangePlanner, run_operations
 from splitcast.storage.readings.operations import encode_operation
-from splitcast.storage.readings.post_writer import PostWriter
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.worker.endpoints import readings as readings_endpoint
 from tests.support.readings import (
@@ -37,11 +37,8 @@ class Feed:
         self.store, self.now = store, START + 3600
         self.permissions = {"write", "operator"}
         self.backend = SimpleNamespace(
-            observe_post=lambda _: None,
             post_configuration=create_configuration(create_parameters(interval_s=300)),
-            store_post=PostWriter(store.apply_operation, 300).store_post,
-            preview_operation=store.preview_operation,
-            count_posted_rows=lambda *_: None,
+            reading_service=ReadingService(store, store.apply_operation, store.preview_operation),
         )
 
     def post_rows(self, rows, key=None, arrival_time=None, **query):
@@ -239,7 +236,7 @@ def test_sparse_post_has_small_operations():
 
 def test_correction_that_a_delayed_post_at_another_replica_replaced_can_be_brought_back(feed):
     feed.post_rows([(0, 2)], arrival_time=2)
-    feed.backend.store_post = PostWriter(feed.store.apply_operation, 300).store_post
+    feed.backend.reading_service = ReadingService(feed.store, feed.store.apply_operation, None)
     undo_change(feed.store, feed.post_rows([(0, 1)], arrival_time=1)["change_id"])
     assert feed.read_flows() == {0: 2}
 
@@ -255,7 +252,7 @@ def test_earlier_post_does_not_follow_a_correction_whose_first_reply_was_an_erro
         return result
 
     errors = [ReplicaUnavailableError("injected")]
-    feed.backend.store_post = PostWriter(store_and_fail_once, 300).store_post
+    feed.backend.reading_service = ReadingService(feed.store, store_and_fail_once, None)
     with pytest.raises(ReplicaUnavailableError, match="injected"):
         feed.post_rows([(0, 2)], b"key", arrival_time=2)
     if is_repeated:

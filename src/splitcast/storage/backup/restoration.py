@@ -39,7 +39,15 @@ from splitcast.storage.readings.layers import (
     has_imported_content,
     select_valid_cells,
 )
-from splitcast.storage.readings.operations import ImportReadings, MergeRecords, OperationResult
+from splitcast.storage.readings.operations import (
+    ImportReadings,
+    MergeRecords,
+    OperationResult,
+    RestorePulledValues,
+)
+from splitcast.storage.readings.posts import split_contents
+from splitcast.storage.readings.pulled import select_unrecorded_values
+from splitcast.storage.readings.stamps import find_newest_stamp, rename_detectors
 from splitcast.storage.readings.store import ReadingStore
 
 MAX_SHARED_SCREENING_BYTES = 15 << 20  # fits into one command of the replicas' log
@@ -110,6 +118,7 @@ class Restoration:
         )
         operations = self._plan_imports(fills, replace(last, is_last=False))
         result = run_operations(add_aliases(writer, self._aliases), operations)
+        run_operations(add_aliases(writer, self._aliases), self._plan_pulled_values())
         if not (result.change_id or unfinished_ids):
             return result
         run_operations(writer, [*_plan_screening(screening), replace(last, time=time.time())])
@@ -124,6 +133,31 @@ class Restoration:
             item = pair.compare_readings(includes_gaps)
             if (item.is_different | item.is_deleted_in_store | item.is_deleted_in_backup).any():
                 yield item
+
+    def _plan_pulled_values(self) -> Iterator[RestorePulledValues]:
+        """Without these records, a source would replace the restored corrections."""
+        store = self._store
+        with self._backup.open_records() as records:
+            keys = records.list_pulled_keys()
+        for index, period_s, source in keys:
+            with self._backup.open_records() as records:
+                saved = records.read_pulled_values(index, period_s, source)
+            assert saved
+            start = index * store.chunk_span_s
+            content = ReadingParts(period_s, rename_detectors(saved, self._aliases).get_block())
+            with store.open_records() as records:
+                if 0 != self._expiry_end > start and not records.list_chunk_indexes(
+                    start, start + 1
+                ):
+                    continue
+                gaps = select_unrecorded_values(records, source, content, self._aliases)
+            for item in split_contents(gaps, store.interval_s):
+                yield RestorePulledValues(
+                    time=time.time(),
+                    source=source,
+                    source_time=find_newest_stamp(saved),
+                    content=item,
+                )
 
     def _read_chunk_pairs(self) -> Iterator["_ChunkPair"]:
         sources = self._store, self._backup

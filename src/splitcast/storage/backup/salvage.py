@@ -30,6 +30,7 @@ from splitcast.storage.readings.operations import (
 )
 from splitcast.storage.readings.records import (
     Metadata,
+    PulledValues,
     Records,
     Revision,
     StoredLayers,
@@ -42,6 +43,7 @@ from splitcast.storage.readings.store import MAX_CHUNKS_PER_TRANSACTION, Reading
 INDEX_KEY_SIZE, PAIR_KEY_SIZE = 1 + keys.INTEGER_SIZE, 1 + 2 * keys.INTEGER_SIZE
 MAX_TIMESTAMP = 1 << 33  # a key with a later time is damaged
 _RECORD_TYPES = (
+    PulledValues,
     Chunk,
     StoredLayers,
     Revision,
@@ -183,6 +185,12 @@ class _Salvage:
                     layers = combine_layers(layers, records.interval_s)
                     records.write_chunk(index, None, chunk, layers)
                 records.write_metadata()
+        # Where readings are lost, their source must be able to send them again.
+        intact_indexes = set(indexes) - self.lost_indexes
+        for _, pulled in self._read_records(keys.PULLED_PREFIX, PulledValues):
+            if pulled.chunk_index in intact_indexes:
+                with self._target.open_records(is_read_only=False) as records:
+                    records.write_pulled_values(pulled)
 
     def _copy_revisions(self, records: Records, revision_keys: list[bytes]) -> None:
         """Without their chunk's tombstones, an undo would merge deleted readings back."""
@@ -305,7 +313,7 @@ class _Salvage:
                 return get_key(keys.LAYERS_PREFIX, index), (record.stamp,)
             case StoredLayers() if len(key) == INDEX_KEY_SIZE:
                 return keys.LAYERS_PREFIX + key[1:], (0,)
-            case Revision():
+            case Revision() | PulledValues():
                 return record.get_key(), (record.stamp,)
             case Change():
                 order = record.stamp, record.updated_at

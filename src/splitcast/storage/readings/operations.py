@@ -124,6 +124,21 @@ class StoreReadings(_Operation, frozen=True, kw_only=True, tag="StoreReadings"):
     stamp: int | None = None
 
 
+class StorePulledReadings(StoreReadings, frozen=True, kw_only=True, tag="StorePulledReadings"):
+    """Like a post, but it writes only the values that `source` has changed. See `pulled.py`."""
+
+    source: str
+    source_time: int  # Unix nanoseconds at which the source had these values
+
+
+class RestorePulledValues(_Operation, frozen=True, kw_only=True, tag="RestorePulledValues"):
+    """Fills the gaps in the record of what `source` has sent. It changes no reading."""
+
+    source: str
+    source_time: int
+    content: ReadingParts
+
+
 class ImportReadings(_Operation, frozen=True, kw_only=True, tag="ImportReadings"):
     change_id: str
     description: str
@@ -199,6 +214,8 @@ class JoinRepetition(_Operation, frozen=True, kw_only=True, tag="JoinRepetition"
 
 Operation = (
     StoreReadings
+    | StorePulledReadings
+    | RestorePulledValues
     | ImportReadings
     | DeleteReadings
     | RevertChange

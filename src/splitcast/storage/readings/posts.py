@@ -8,13 +8,13 @@ from typing import NamedTuple
 import numpy as np
 import xxhash
 from msgspec import msgpack
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from splitcast.schema.readings import ReadingBlock, ReadingParts, select_detectors
 from splitcast.storage.readings.changes import plan_post
 from splitcast.storage.readings.chunks import EMPTY_BLOCK, find_readings, merge_blocks, select_rows
 from splitcast.storage.readings.layers import WHOLE_INTERVALS
-from splitcast.storage.readings.operations import StoreReadings
+from splitcast.storage.readings.operations import StorePulledReadings, StoreReadings
 from splitcast.storage.readings.store import MAX_READINGS_PER_TRANSACTION
 
 MAX_OPERATION_ROW_COUNT = 2880
@@ -71,6 +71,15 @@ def plan_request(
         )
         for position, group in enumerate([[item] for item in contents] if is_split else [contents])
     ]
+
+
+def plan_pull(
+    contents: list[ReadingParts], source: str, source_time: int
+) -> Iterator[StorePulledReadings]:
+    """Yield an operation for each of `contents`. Repeating one has no effect."""
+    for item in sorted(contents, key=lambda item: item.block.timestamps.item(0)):
+        fields = asdict(_plan_operation([item]))
+        yield StorePulledReadings(**fields, source=source, source_time=source_time)
 
 
 def _compute_rows_digest(contents: list[ReadingParts]) -> str:

@@ -13,11 +13,12 @@ prefix. Every value has a checksum.
     p CHUNK_INDEX PERIOD     parts of intervals, in format 2 only
     q REQUEST_NUMBER         a request id, to delete the oldest
     r REQUEST_ID             the result of that request
+    s CHUNK_INDEX PERIOD SOURCE   the values that a pulled source has last sent
     u CHUNK_INDEX NAME       a revision: layers that only an undo reads
     v VERSION CHUNK_INDEX    one per chunk: the version of its newest write
 
-Format 1 had only c, e, m and v, format 2 no stamps, and format 3 no u. `migration.py` reads the
-first two. The first write marks a store as format 4.
+Format 1 had only c, e, m and v, format 2 no stamps, and format 3 no s or u. `migration.py` reads
+the first two. The first write marks a store as format 4.
 """
 
 from collections.abc import Iterator
@@ -57,6 +58,7 @@ METADATA_KEY = b"m"
 PARTS_PREFIX = b"p"
 REQUEST_NUMBER_PREFIX = b"q"
 REQUEST_PREFIX = b"r"
+PULLED_PREFIX = b"s"
 REVISION_PREFIX = b"u"
 VERSION_PREFIX = b"v"
 CONTENT_PREFIXES = (CHUNK_PREFIX, LAYERS_PREFIX, PARTS_PREFIX)
@@ -110,6 +112,19 @@ class Revision(Struct, frozen=True):
 
     def get_key(self) -> bytes:
         return get_key(REVISION_PREFIX, self.chunk_index) + self.name.encode()
+
+
+class PulledValues(Struct, frozen=True):
+    """The last value that `source` has sent for each cell of a chunk, stamped with source times."""
+
+    chunk_index: int
+    period_s: int  # of parts, or WHOLE_INTERVALS
+    source: str
+    content: Chunk
+    stamp: int = 0  # of this record
+
+    def get_key(self) -> bytes:
+        return get_key(PULLED_PREFIX, self.chunk_index, self.period_s) + self.source.encode()
 
 
 class Records:
@@ -277,8 +292,8 @@ class Records:
         keys = [get_key(prefix, index) for prefix in (CHUNK_PREFIX, EXPIRY_PREFIX, LAYERS_PREFIX)]
         if chunk:
             keys.append(get_key(VERSION_PREFIX, chunk.version, index))
-        prefix = get_key(REVISION_PREFIX, index)
-        keys += [prefix + key for key in self._scan_keys(prefix)]
+        for prefix in (get_key(REVISION_PREFIX, index), get_key(PULLED_PREFIX, index)):
+            keys += [prefix + key for key in self._scan_keys(prefix)]
         for key in (*keys, *self._list_legacy_keys(index)):
             self._write_record(key, None)
 
@@ -298,6 +313,27 @@ class Records:
     def write_revision(self, revision: Revision) -> None:
         """A revision without layers is deleted."""
         self._write_record(revision.get_key(), revision if revision.layers else None)
+
+    def list_pulled_keys(self) -> list[tuple[int, int, str]]:
+        """Return the arguments of `read_pulled_values` for each record, oldest chunk first."""
+        return [
+            (
+                decode_integer(key),
+                decode_integer(key[INTEGER_SIZE:]),
+                key[2 * INTEGER_SIZE :].decode(errors="replace"),
+            )
+            for key in self._scan_keys(PULLED_PREFIX)
+        ]
+
+    def read_pulled_values(self, index: int, period_s: int, source: str) -> Chunk | None:
+        key = get_key(PULLED_PREFIX, index, period_s) + source.encode()
+        if (record := self._read_record(key, PulledValues)) is None:
+            return None
+        self.require_consistency(record.get_key() == key)
+        return record.content
+
+    def write_pulled_values(self, record: PulledValues) -> None:
+        self._write_record(record.get_key(), replace(record, stamp=self.metadata.stamp))
 
     def read_change(self, change_id: str) -> Change | None:
         change = self._read_record(CHANGE_PREFIX + change_id.encode(), Change)

@@ -21,10 +21,13 @@ from splitcast.storage.readings.operations import (
     Operation,
     OperationResult,
     RequestRecord,
+    RestorePulledValues,
     RevertChange,
     RevertRepetitions,
+    StorePulledReadings,
     StoreReadings,
 )
+from splitcast.storage.readings.pulled import record_pulled_values, restore_pulled_values
 from splitcast.storage.readings.records import (
     EXPIRY_PREFIX,
     LAYERS_PREFIX,
@@ -55,6 +58,8 @@ class StateMachine:
     def apply_operation(self, operation: Operation) -> OperationResult:
         self._metadata.stamp = compute_next_stamp(self._metadata.stamp, operation.time)
         request = self._records.read_request(operation.request_id) if operation.request_id else None
+        if isinstance(operation, StorePulledReadings) and not request:
+            operation = record_pulled_values(self._records, operation)
         if isinstance(operation, StoreReadings):
             return self._store_readings(operation, request)
         if request:
@@ -74,6 +79,9 @@ class StateMachine:
                 result = self._expire_readings(operation)
             case MergeRecords():
                 result = self._end_restore(operation)
+            case RestorePulledValues():
+                restore_pulled_values(self._records, operation)
+                result = OperationResult()
             case JoinRepetition():
                 return OperationResult()
         if isinstance(operation, ImportReadings | DeleteReadings):
@@ -301,7 +309,11 @@ class StateMachine:
         return Change(
             change_id=change_id,
             kind="post",
-            description="POST /v1/readings",
+            description=(
+                f"source {operation.source}"
+                if isinstance(operation, StorePulledReadings)
+                else "POST /v1/readings"
+            ),
             created_at=now,
             updated_at=now,
             start=start,

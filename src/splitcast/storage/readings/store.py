@@ -237,7 +237,11 @@ class ReadingStore:
             known_count += len(records.list_changes()) + len(records.list_final_changes())
             known_count += sum(len(records.list_revision_names(index)) for index in indexes)
             known_count += 2 * len(dict(records.read_requests()))
+            known_count += len(pulled_keys := records.list_pulled_keys())
             records.require_consistency(known_count == records.count_keys(b""))
+        for key in pulled_keys:
+            with self.open_records() as records:
+                records.require_consistency(records.read_pulled_values(*key))
         for index in indexes:
             with self.open_records() as records:
                 layers = records.read_layers(index, chunk := records.read_chunk(index))

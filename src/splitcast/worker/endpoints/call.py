@@ -1,16 +1,14 @@
 """What the handler of a worker's endpoint gets."""
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Protocol
 
 from splitcast.history.history import History
 from splitcast.http.endpoint import ServerCall
-from splitcast.ingest.samples.report import ParsedReadings
-from splitcast.schema.readings import ReadingBlock, ReadingParts
+from splitcast.ingest.service import ReadingService
+from splitcast.schema.readings import ReadingBlock
 from splitcast.settings.site_configuration import SiteConfiguration
-from splitcast.storage.readings.operations import Operation, OperationResult
-from splitcast.storage.readings.posts import RequestKey
 
 
 class SiteBackend(Protocol):
@@ -23,6 +21,10 @@ class SiteBackend(Protocol):
     @property
     def configuration(self) -> SiteConfiguration:
         """The current configuration."""
+
+    @property
+    def reading_service(self) -> ReadingService:
+        """Stores the readings of posts."""
 
     def get_history(self) -> History:
         """Return the readings from which the served forecasts are made."""
@@ -38,25 +40,6 @@ class SiteBackend(Protocol):
 
     def update_file(self, name: str, transform: Callable[[bytes], bytes]) -> None:
         """Durably change a file of the site directory. transform may be called more than once."""
-
-    def preview_operation(self, operation: Operation) -> OperationResult:
-        """Return the counts that `apply_operation` would return, and change nothing."""
-
-    def observe_post(self, readings: ParsedReadings) -> None:
-        """Note what a request shows about its feed. Call it before `store_post`."""
-
-    def report_required_options(self, options: list[str]) -> None:
-        """Raise a problem, since a request was refused or lost rows without these `options`."""
-
-    def count_posted_rows(
-        self, accepted_count: int, rejection_counts: Mapping[str, int], unknown_ids: list[str]
-    ) -> None:
-        """Add the rows of one request to the status and the metrics."""
-
-    def store_post(
-        self, contents: list[ReadingParts], key: RequestKey | None, arrival_time: float
-    ) -> OperationResult:
-        """Block until a request's `split_contents` are durable, or raise StorageError."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -13,31 +13,25 @@ from splitcast.http.responses import HttpError, encode_response
 from splitcast.ingest.request import ReadingsQuery, parse_readings_request
 from splitcast.ingest.samples.report import ParsedReadings
 from splitcast.ingest.samples.source import find_options
+from splitcast.ingest.service import create_submission
 from splitcast.schema.readings_post import IngestReply, Readings
-from splitcast.storage.readings.changes import run_operations
-from splitcast.storage.readings.posts import RequestKey, plan_request, split_contents
+from splitcast.storage.readings.posts import RequestKey
 from splitcast.worker.endpoints.call import Call
 
 
 def post_readings(call: Call) -> bytes:
     key = _compute_request_key(call)
     readings = _parse_request(call)
+    service = call.backend.reading_service
     if readings.dry_run:
-        readings.summed_parts.clear()  # their sums are counted
-    contents = list(split_contents(readings.load_contents(), readings.interval_s))
-    if readings.dry_run:
-        result = run_operations(call.backend.preview_operation, plan_request(contents))
+        result = service.preview_post(readings)
     else:
-        call.backend.observe_post(readings)
-        result = call.backend.store_post(contents, key, call.request.arrival_time)
-        if result.is_conflict:
-            raise HttpError(
-                HTTPStatus.CONFLICT,
-                "nothing was stored, because other rows were accepted under this Idempotency-Key; "
-                "to store these, send them with a new key",
-            )
-        call.backend.count_posted_rows(
-            readings.accepted_count, readings.rejection_counts, readings.list_unknown_ids()
+        result = service.store_post(create_submission(readings), key, call.request.arrival_time)
+    if result.is_conflict:
+        raise HttpError(
+            HTTPStatus.CONFLICT,
+            "nothing was stored, because other rows were accepted under this Idempotency-Key; "
+            "to store these, send them with a new key",
         )
     # Any other token could find out a stored value by guessing it.
     is_operator = call.request.grant is not None and "operator" in call.request.grant.permissions
@@ -61,7 +55,7 @@ def _parse_request(call: Call) -> ParsedReadings:
     except InputError as error:
         is_dry_run = parameters.get("dry_run", "").lower() in ("true", "1")
         if (options := find_options(str(error))) and not is_dry_run:
-            call.backend.report_required_options(options)
+            call.backend.reading_service.observer.report_required_options(options)
         raise
 
 

@@ -1,0 +1,137 @@
+"""The one service in which posts, imports and pulls end. It turns readings into operations.
+
+A running site's worker has one for posts and pulls. `site import` creates one in its own process.
+They differ only in the functions that apply and preview an operation, and in their observer.
+"""
+
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
+
+from splitcast.ingest.samples.posted_rows import PostedRows
+from splitcast.ingest.samples.report import ParsedReadings
+from splitcast.schema.readings import ReadingBlock, ReadingParts
+from splitcast.storage.readings.changes import ChangePlanner, OperationWriter, run_operations
+from splitcast.storage.readings.operations import OperationResult
+from splitcast.storage.readings.post_writer import PostWriter
+from splitcast.storage.readings.posts import RequestKey, plan_pull, plan_request, split_contents
+from splitcast.storage.readings.pulled import (
+    SourcePosition,
+    find_source_position,
+    select_changed_values,
+)
+from splitcast.storage.readings.store import ReadingStore
+
+
+class Submission(NamedTuple):
+    """The readings of one post or poll, and what its rows show about its feed. It is picklable."""
+
+    contents: list[ReadingParts]  # each fits into one operation
+    posted_rows: PostedRows
+    detector_ids: tuple[str, ...]  # which `posted_rows` indexes
+    accepted_count: int
+    rejection_counts: Mapping[str, int]
+    unknown_ids: list[str]
+    required_options: list[str]
+    has_unconverted_speeds: bool
+
+
+class SubmissionObserver:
+    """Follows the feeds of a site. This base class ignores them."""
+
+    def observe_submission(self, submission: Submission) -> None:
+        """It is called before the readings are stored."""
+
+    def observe_result(self, submission: Submission, result: OperationResult) -> None:
+        """It is called once the readings are durable."""
+
+    def report_required_options(self, options: list[str]) -> None:
+        """A request was refused or lost rows without these `options`."""
+
+
+class ReadingService:
+    """Stores readings through `writer`, which must make each operation durable. It is thread-safe.
+
+    Each `store_` method blocks until all readings are durable, or raises StorageError.
+    """
+
+    def __init__(
+        self,
+        store: ReadingStore,
+        writer: OperationWriter,
+        previewer: OperationWriter,
+        observer: SubmissionObserver | None = None,
+    ) -> None:
+        self._store, self._writer, self._previewer = store, writer, previewer
+        self._post_writer = PostWriter(writer, store.interval_s)
+        self.observer = observer or SubmissionObserver()
+
+    def preview_post(self, readings: ParsedReadings) -> OperationResult:
+        """Return the counts of `store_post`. The sums of complete parts stand for those parts."""
+        contents: list[ReadingBlock | ReadingParts] = [*readings.blocks.load_blocks()]
+        contents += readings.parts
+        operations = plan_request(list(split_contents(contents, readings.interval_s)))
+        return run_operations(self._previewer, operations)
+
+    def store_post(
+        self, submission: Submission, key: RequestKey | None, arrival_time: float
+    ) -> OperationResult:
+        self.observer.observe_submission(submission)
+        result = self._post_writer.store_post(submission.contents, key, arrival_time)
+        if not result.is_conflict:
+            self.observer.observe_result(submission, result)
+        return result
+
+    def store_import(
+        self,
+        contents: Iterable[ReadingBlock | ReadingParts],
+        detector_count: int,
+        description: str,
+        overwrite: bool = True,
+    ) -> OperationResult:
+        """Store `contents` as one change. Without `overwrite`, other stored values stay."""
+        planner = ChangePlanner(self._store, detector_count)
+        return run_operations(self._writer, planner.plan_import(contents, description, overwrite))
+
+    def store_pull(
+        self, submission: Submission, source: str, source_time: int, aliases: Mapping[str, str]
+    ) -> OperationResult:
+        """Store the values that `source` has not sent before. The others cause no write."""
+        contents = self.select_changed_values(submission.contents, source, source_time, aliases)
+        submission = submission._replace(contents=contents)
+        if contents:
+            self.observer.observe_submission(submission)
+        result = run_operations(self._writer, plan_pull(contents, source, source_time))
+        if contents:
+            self.observer.observe_result(submission, result)
+        return result
+
+    def select_changed_values(
+        self,
+        contents: Iterable[ReadingParts],
+        source: str,
+        source_time: int,
+        aliases: Mapping[str, str],
+    ) -> list[ReadingParts]:
+        """Return what `store_pull` would write. The store repeats this test when it writes."""
+        changed = []
+        for content in contents:
+            with self._store.open_records() as records:
+                changed += select_changed_values(records, source, source_time, [content], aliases)
+        return changed
+
+    def find_source_position(self, source: str) -> SourcePosition:
+        with self._store.open_records() as records:
+            return find_source_position(records, source)
+
+
+def create_submission(readings: ParsedReadings) -> Submission:
+    return Submission(
+        list(split_contents(readings.load_contents(), readings.interval_s)),
+        readings.posted_rows,
+        readings.expected_detectors,
+        readings.accepted_count,
+        readings.rejection_counts,
+        readings.list_unknown_ids(),
+        readings.list_required_options(),
+        readings.has_unconverted_speeds,
+    )
