@@ -2,10 +2,12 @@
 
 import os
 import shutil
+import socket
 import subprocess
 import sys
 import time
 from functools import partial
+from pathlib import Path
 
 import psutil
 import pytest
@@ -51,6 +53,35 @@ def test_new_worker_and_late_imports_use_the_running_release(tmp_path, is_delete
         (worker,) = psutil.Process(process.pid).children()
         api_port = int(site.url.rpartition(":")[2])
         assert api_port not in {item.laddr.port for item in worker.net_connections()}
+
+
+def test_new_worker_is_a_fork_that_keeps_no_connection_of_the_server(tmp_path):
+    site = build_inventory(create_two_site_region(tmp_path))[0]
+    api_port = int(site.url.rpartition(":")[2])
+    with start_command("site", "run", site.directory) as process:
+        server = psutil.Process(process.pid)
+        wait_until(lambda: get_json(site, "/v1/forecast"))
+
+        def replace_worker():
+            """Return whether the successor is a fork. A busy thread of the server prevents that."""
+            assert send_request(site, "/metrics").status == 200  # starts a thread of the pool
+            incarnation = get_json(site, "/v1/status")["incarnation"]
+            with socket.create_connection(("127.0.0.1", api_port)):
+                server.children()[0].kill()
+                wait_until(lambda: get_json(site, "/v1/status")["incarnation"] != incarnation, 20)
+                (worker,) = server.children()
+                assert api_port not in {item.laddr.port for item in worker.net_connections()}
+            # Only a fork has the start of its stack at the same address.
+            stats = (Path(f"/proc/{item.pid}/stat").read_text() for item in (server, worker))
+            return len({text.rpartition(")")[2].split()[25] for text in stats}) == 1
+
+        wait_until(replace_worker, 30)
+        reading = {"timestamp": int(time.time()) // 60 * 60 - 120, "detector_id": "a0", "flow": 7}
+        wait_until(
+            lambda: send_request(site, "/v1/readings", {"readings": [reading]}).status == 200
+        )
+        process.terminate()
+        assert process.wait() == 0
 
 
 # After the first worker's fork, a thread of the server holds the import lock of the XML reader.

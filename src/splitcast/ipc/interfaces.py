@@ -16,7 +16,6 @@ from splitcast.storage.readings.operations import OperationResult
 class WorkerArguments(NamedTuple):
     """What a worker inherits from its server."""
 
-    server_pid: int
     priority: int  # a WorkerPriority
     channel_descriptor: int
     publication_descriptor: int

@@ -13,7 +13,7 @@ from typing import NoReturn
 from splitcast.ipc.channel import Channel
 from splitcast.ipc.interfaces import WorkerArguments
 from splitcast.ipc.shared_record import SharedRecord
-from splitcast.release import spawn_module
+from splitcast.server.processes import fork_process, start_process
 from splitcast.system.clocks import read_monotonic
 from splitcast.system.priority import WorkerPriority, lower_thread_priority
 
@@ -44,23 +44,18 @@ class WorkerSupervisor:
         """Fork the first worker, which shares this process's memory. No thread may run yet.
 
         Each worker holds the directory's lock too, so that no other site starts before its end.
-        A later worker runs the module of `run_worker`, with the arguments on its command line.
         """
         self.publication_record, self.lease_record = SharedRecord(), SharedRecord()
         self._directory, self._priority = str(directory), priority
-        self._worker_module = run_worker.__module__
+        self._run_worker = run_worker
         self._shared_descriptors = (
             self.publication_record.descriptor,
             self.lease_record.descriptor,
             lock_descriptor,
         )
         self._socket, worker_socket = socket.socketpair()
-        arguments = self._build_arguments(worker_socket)
-        self.pid: int | None = os.fork()
-        if self.pid == 0:
-            self._socket.close()
-            run_worker(arguments, self._directory)
-        worker_socket.close()
+        with worker_socket:
+            self.pid: int | None = fork_process(run_worker, *self._build_arguments(worker_socket))
         self._seen_version = self._blocked_count = 0
         self._silence_cpu_s: float | None = None
         self._runnable_sample: tuple[float, float] | None = None  # the time and the CPU time
@@ -80,7 +75,7 @@ class WorkerSupervisor:
             await asyncio.sleep(delay_s)
             start_time = read_monotonic()
             try:
-                self._spawn_worker()
+                await self._start_worker()
                 exit_status = await self.wait_for_exit(channel)
             except OSError as error:
                 logger.error("cannot start a worker", extra={"cause": str(error)})
@@ -130,19 +125,17 @@ class WorkerSupervisor:
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._reap_worker(), STOP_TIMEOUT_S)
 
-    def _build_arguments(self, worker_socket: socket.socket) -> WorkerArguments:
-        descriptors = worker_socket.fileno(), *self._shared_descriptors[:2]
-        return WorkerArguments(os.getpid(), int(self._priority), *descriptors)
+    def _build_arguments(
+        self, worker_socket: socket.socket
+    ) -> tuple[tuple[WorkerArguments, str], tuple[int, ...]]:
+        """Return the arguments of `run_worker`, and the descriptors that the worker keeps."""
+        descriptors = worker_socket.fileno(), *self._shared_descriptors
+        return (WorkerArguments(self._priority, *descriptors[:3]), self._directory), descriptors
 
-    def _spawn_worker(self) -> None:
-        """Start a new interpreter, since a fork would inherit the locks that other threads hold."""
+    async def _start_worker(self) -> None:
         self._socket, worker_socket = socket.socketpair()
         with worker_socket:
-            for descriptor in (worker_socket.fileno(), *self._shared_descriptors):
-                os.set_inheritable(descriptor, True)
-            arguments = self._directory, *map(str, self._build_arguments(worker_socket))
-            # A thread that an import starts, as OpenBLAS may, must inherit the blocked SIGIO.
-            self.pid = spawn_module(self._worker_module, arguments, [signal.SIGIO])
+            self.pid = await start_process(self._run_worker, *self._build_arguments(worker_socket))
         lower_thread_priority(self.pid, self._priority)
         self._blocked_count, self._silence_cpu_s = 0, None
 

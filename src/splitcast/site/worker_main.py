@@ -1,11 +1,10 @@
-"""The worker process. A server forks its first worker, and runs this module for any later one."""
+"""The worker process, which the server starts through `server/processes.py`."""
 
 import gc
 import logging
 import os
 import signal
 import socket
-import sys
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -23,12 +22,10 @@ from splitcast.storage.common.environment import DATA_FILE
 from splitcast.system.logs import configure_logging
 from splitcast.system.priority import (
     WorkerPriority,
-    end_with_parent,
     lower_own_priority,
     prioritize_step_thread,
 )
 from splitcast.system.threads import start_thread
-from splitcast.system.tuning import configure_process
 from splitcast.worker.worker import Worker
 
 MAX_CONCURRENT_CALLS = 32  # above what the server's queues admit, since one call can await another
@@ -42,9 +39,6 @@ def run_worker_process(arguments: WorkerArguments, directory: str) -> NoReturn:
     exit_status = 1
     try:
         setproctitle(f"splitcast worker {directory}")
-        end_with_parent(arguments.server_pid)
-        signal.signal(signal.SIGINT, signal.SIG_IGN)  # the server stops its worker
-        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])  # see Maintenance.run_passes
         lower_own_priority(WorkerPriority(arguments.priority))
         configure_logging()
         channel = _open_channel(arguments.channel_descriptor)
@@ -114,8 +108,3 @@ def _run_worker(channel: Channel, arguments: WorkerArguments) -> None:
     archiver.join(ARCHIVE_STOP_TIMEOUT_S)
     if failures:
         raise failures[0]
-
-
-if __name__ == "__main__":
-    configure_process()
-    run_worker_process(WorkerArguments(*map(int, sys.argv[2:])), sys.argv[1])

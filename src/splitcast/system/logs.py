@@ -2,9 +2,9 @@
 
 import logging
 import os
-import queue
 import sys
 import threading
+from collections import deque
 from contextlib import suppress
 from datetime import UTC, datetime
 
@@ -29,31 +29,46 @@ class JsonFormatter(logging.Formatter):
 
 
 class BackgroundHandler(logging.Handler):
-    """Writes on its own thread and drops lines, so a stalled or full log disk blocks nobody."""
+    """Writes on another thread and drops lines, so a stalled or full log disk blocks nobody.
+
+    The thread ends when no line is queued, because a server can only fork while it has no other.
+    """
 
     def __init__(self) -> None:
         super().__init__()
-        self._lines: queue.Queue[logging.LogRecord | None] = queue.Queue(MAX_QUEUED_LINES)
-        self._writer = threading.Thread(target=self._write_lines, name="log", daemon=True)
-        self._writer.start()
+        self._records: deque[logging.LogRecord] = deque()
+        self._records_lock = threading.Lock()
+        self._writer: threading.Thread | None = None
 
     def emit(self, record: logging.LogRecord) -> None:
-        with suppress(queue.Full):
-            self._lines.put_nowait(record)
+        with self._records_lock:
+            if len(self._records) < MAX_QUEUED_LINES:
+                self._records.append(record)
+            if self._writer is None:
+                writer = threading.Thread(target=self._write_lines, name="log", daemon=True)
+                with suppress(RuntimeError):  # no thread can be started; the next line tries again
+                    writer.start()
+                    self._writer = writer
 
     def close(self) -> None:
-        with suppress(queue.Full):
-            self._lines.put_nowait(None)
-            self._writer.join(CLOSE_TIMEOUT_S)
+        if writer := self._writer:
+            writer.join(CLOSE_TIMEOUT_S)
         super().close()
 
     def _write_lines(self) -> None:
-        while record := self._lines.get():
+        while record := self._take_record():
             with suppress(OSError, TypeError, ValueError):  # a traceback reads the source files
                 os.write(sys.stderr.fileno(), f"{self.format(record)}\n".encode())
+
+    def _take_record(self) -> logging.LogRecord | None:
+        with self._records_lock:
+            if self._records:
+                return self._records.popleft()
+            self._writer = None
+            return None
 
 
 def configure_logging() -> None:
     handler = BackgroundHandler()
     handler.setFormatter(JsonFormatter())
-    logging.basicConfig(level=logging.INFO, handlers=[handler])
+    logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
