@@ -49,13 +49,15 @@ def test_request_is_answered_between_queued_handshakes(start_api, monkeypatch):
     client, connection_counts = api.connect(), []
     assert client.send_request(encode_request()).status == 200
 
-    def get_tags():
+    get_forecast = api.backend.get_forecast
+
+    def observe_request():
         connection_counts.append(api.server.counters.open_connections)
         if len(connection_counts) < 10:
             client.socket.sendall(encode_request())  # arrives in the next loop iteration
-        return None  # the request takes the general path
+        return get_forecast()
 
-    monkeypatch.setattr(api.backend, "get_tags", get_tags)
+    monkeypatch.setattr(api.backend, "get_forecast", observe_request)
     with api.pause_loop():
         for _ in range(50):
             api.connect(use_tls=False).socket.sendall(client_hello)

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from splitcast.cluster.inventory import build_inventory
 from splitcast.engine.checkpoint import AuditRecord, Checkpoint, PendingStep
 from splitcast.errors import CorruptStoreError, InputError, StorageError
+from splitcast.ipc import shared_publication
 from splitcast.ipc.channel import Channel
 from splitcast.ipc.publication import Publication, PublicationEncoder
 from splitcast.ipc.shared_record import SharedRecord
@@ -107,6 +108,17 @@ def trainer(replicas):
     return found
 
 
+def call_on_loop(replica, function, *arguments):
+    async def call_function():
+        return function(*arguments)
+
+    return asyncio.run_coroutine_threadsafe(call_function(), replica._service.loop).result()
+
+
+def get_forecast(replica):
+    return call_on_loop(replica, replica.get_forecast)
+
+
 def post_flow(flow, timestamp=START):
     return plan_post(create_flows({(timestamp, "a0"): flow}))
 
@@ -128,7 +140,7 @@ def test_step_is_saved_only_once_a_majority_has_written_it(trainer, monkeypatch)
     fields = {"update_count": 1, "model_id": 1, "model_state": {}, "region_time": 0, "wall_time": 0}
     pending = PendingStep(Checkpoint(step=100, **fields), AuditRecord(100, 1, 1, 0, [], []))
     with ThreadPoolExecutor() as executor:
-        saving = executor.submit(trainer.role.save, pending)
+        saving = executor.submit(trainer.role.save, [pending])
         wait_until(lambda: trainer.waited.is_set() or saving.done())
         is_saved_early = saving.done()
         disk_ready.set()
@@ -145,15 +157,18 @@ def test_forecast_falls_back_when_an_input_expires_and_ends_with_the_lease(
         publication = Publication(
             *contents, step=100, expiry_time=read_monotonic() + input_validity_s
         )
-        trainer.role.publish_forecast(trainer.role.epoch, msgpack.encode(publication))
-        wait_until(lambda: getattr(replica.get_forecast(), "mode", None) == mode, 10)
+        trainer.role.publish_forecast(trainer.role.epoch, publication)
+        wait_until(
+            lambda: (each := get_forecast(replica)) and each.content.summary.mode == mode, 10
+        )
 
     for each in replicas:
         wait_for_mode(each.replica, "partial", 60)
         wait_for_mode(each.replica, "local_only", -1)
-    monkeypatch.setattr(replica_module, "read_monotonic", lambda: read_monotonic() + 1)
+    for module in (replica_module, shared_publication):
+        monkeypatch.setattr(module, "read_monotonic", lambda: read_monotonic() + 1)
     for each in replicas:  # as after a pause, before the event loop has run
-        assert each.replica.get_forecast() is None
+        assert get_forecast(each.replica) is None
         assert not each.replica.has_current_access()
 
 
@@ -164,14 +179,13 @@ def test_tags_keep_their_content_across_steps_until_an_input_expires(trainer):
         publication = Publication(
             *contents, step=step, expiry_time=read_monotonic() + input_validity_s
         )
-        trainer.role.publish_forecast(trainer.role.epoch, msgpack.encode(publication))
+        trainer.role.publish_forecast(trainer.role.epoch, publication)
         return wait_until(
-            lambda: (tags := trainer.replica.get_tags()) and tags.step == step and tags
+            lambda: (tags := get_forecast(trainer.replica)) and tags.step == step and tags
         )
 
     first, second, expired = publish_step(101, 60), publish_step(102, 60), publish_step(103, -1)
-    assert first.content == second.content != expired.content
-    assert first.content is not second.content
+    assert first.content is second.content is not expired.content
 
 
 def test_repeated_proposal_does_not_overwrite_a_correction(replicas, trainer):
@@ -304,11 +318,15 @@ def test_status_has_the_served_step_and_the_problems_of_its_own_worker(replicas,
     contents = PublicationEncoder().encode_contents(FALLBACK, build_forecast())
     status = replace(build_status(), step=200, problem_details=[])
     publication = Publication(*contents, msgpack.encode(status), step=200)
-    trainer.role.publish_forecast(trainer.role.epoch, msgpack.encode(publication))
+    trainer.role.publish_forecast(trainer.role.epoch, publication)
     problem = Problem("archive_lost", "warning", "", "")
     for each in replicas:
-        wait_until(lambda each=each: getattr(each.replica.get_forecast(), "step", 0) == 200)
-        reported = each.replica.build_status(replace(status, step=201, problem_details=[problem]))
+        wait_until(lambda each=each: getattr(get_forecast(each.replica), "step", 0) == 200)
+        reported = call_on_loop(
+            each.replica,
+            each.replica.build_status,
+            replace(status, step=201, problem_details=[problem]),
+        )
         assert reported.step == 200
         assert each is trainer or problem.code in [item.code for item in reported.problem_details]
 
@@ -318,10 +336,12 @@ def test_follower_names_the_trainer_in_the_problems_of_its_worker(replicas, trai
     problems = [Problem(code, "warning", code, "") for code in ("archive_lost", "feed_stale")]
     status = replace(build_status(), step=201, problem_details=problems)
     publication = Publication(*contents, msgpack.encode(status), step=201)
-    trainer.role.publish_forecast(trainer.role.epoch, msgpack.encode(publication))
+    trainer.role.publish_forecast(trainer.role.epoch, publication)
     follower = next(each.replica for each in replicas if each is not trainer)
-    wait_until(lambda: getattr(follower.get_forecast(), "step", 0) == 201)
-    reported = follower.build_status(replace(status, problem_details=[])).problem_details
+    wait_until(lambda: getattr(get_forecast(follower), "step", 0) == 201)
+    reported = call_on_loop(
+        follower, follower.build_status, replace(status, problem_details=[])
+    ).problem_details
     subjects = {problem.code: problem.subject for problem in reported}
     assert subjects["archive_lost"] == read_replica_settings(trainer.configuration.directory).name
     assert not subjects["feed_stale"]

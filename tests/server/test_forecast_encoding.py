@@ -1,5 +1,7 @@
 import csv
+import dataclasses
 import json
+import re
 from urllib.parse import quote, urlencode
 
 import numpy as np
@@ -8,10 +10,11 @@ from msgspec.structs import replace
 
 from splitcast.errors import InputError
 from splitcast.region.manifest import Manifest
-from splitcast.schema.forecast_query import parse_forecast_query
+from splitcast.schema.forecast_query import DEFAULT_VARIANT, parse_forecast_query
 from splitcast.schema.region_parameters import RegionParameters
-from splitcast.server.forecast_encoding import ForecastEncoder, get_entity_tag
-from tests.support.api import DETECTOR_IDS, build_forecast
+from splitcast.server.forecast_encoding import ForecastEncoder
+from tests.support.api import DETECTOR_IDS, ForecastPublisher, build_forecast
+from tests.support.forecasts import build_block_forecast, change_forecast
 
 MANIFEST = Manifest(
     parameters=RegionParameters(region_id="test", seed=0, created_at=0, speed_unit="km/h"),
@@ -21,8 +24,24 @@ MANIFEST = Manifest(
 )
 
 
+class Encoder:
+    def __init__(self, manifest=MANIFEST):
+        self.publisher, self.encoder = ForecastPublisher(), ForecastEncoder(manifest)
+
+    def encode_response(self, forecast, detectors, variant):
+        self.encoder.set_forecast(self.publisher.publish_forecast(forecast))
+        response = self.encoder.encode_response(self.encoder.select_detectors(detectors), variant)
+        return (
+            response if isinstance(response, bytes) else response.head + b"".join(response.chunks)
+        )
+
+
+def get_entity_tag(response):
+    return re.search(rb"ETag: (.*)", response)[1]
+
+
 def encode_document(query, forecast=None, encoder=None):
-    response = (encoder or ForecastEncoder(MANIFEST)).encode_response(
+    response = (encoder or Encoder()).encode_response(
         forecast or build_forecast(), *parse_forecast_query(query.encode())
     )
     head, body = response.split(b"\r\n\r\n")
@@ -38,7 +57,7 @@ def build_unique_dict(pairs):
 def test_entity_tag_changes_when_a_detector_moves():
     query = parse_forecast_query(b"format=geojson")
     tags = {
-        get_entity_tag(ForecastEncoder(manifest).encode_response(build_forecast(), *query))
+        get_entity_tag(Encoder(manifest).encode_response(build_forecast(), *query))
         for manifest in (MANIFEST, replace(MANIFEST, coordinates={"a": (48.0, 8.3)}))
     }
     assert len(tags) == 2
@@ -48,7 +67,7 @@ def test_entity_tag_changes_when_a_detector_moves():
     ("fields", "expected"), [({}, "km/h"), ({"target": "speed", "unit": "mph"}, "mph")]
 )
 def test_speed_has_a_unit(fields, expected):
-    encoder = ForecastEncoder(replace(MANIFEST, parameters=replace(MANIFEST.parameters, **fields)))
+    encoder = Encoder(replace(MANIFEST, parameters=replace(MANIFEST.parameters, **fields)))
     assert encode_document("include=speed", encoder=encoder)["speed_unit"] == expected
 
 
@@ -107,7 +126,7 @@ def test_invalid_query_names_the_cause(query, message):
 
 def test_random_queries_match_the_current_forecast():
     generator = np.random.default_rng(0)
-    encoder = ForecastEncoder(MANIFEST)
+    encoder = Encoder()
     for step in range(50):
         detector_ids = tuple(generator.permutation(DETECTOR_IDS).tolist())
         values = np.asfortranarray(generator.uniform(0, 900, (3, 3)).astype(np.float32))
@@ -142,7 +161,7 @@ def test_random_queries_match_the_current_forecast():
 )
 @pytest.mark.parametrize("query", ["", "detectors=a,b", "horizons=30"])
 def test_no_cached_fragment_outlives_its_field(changes, query):
-    encoder, forecast = ForecastEncoder(MANIFEST), build_forecast(**changes)
+    encoder, forecast = Encoder(), build_forecast(**changes)
     previous_document = encode_document(query, build_forecast(), encoder)
     document = encode_document(query, forecast, encoder)
     assert previous_document != document == encode_document(query, forecast)
@@ -171,7 +190,7 @@ def test_included_fields_are_shaped_like_the_forecasts():
 
 def test_congestion_is_served_in_every_format_and_is_null_without_speeds():
     query = "include=congestion&horizons=15&detectors=a"
-    encoder = ForecastEncoder(MANIFEST)
+    encoder = Encoder()
     assert encode_document(query, build_forecast(), encoder)["congestion"] == {"a": [None]}
     forecast = build_forecast(congestion=np.full((3, 3), 0.12345, np.float32))
     assert encode_document(query, forecast, encoder)["congestion"] == {"a": [0.123]}
@@ -185,7 +204,7 @@ def test_congestion_is_served_in_every_format_and_is_null_without_speeds():
 
 
 def test_included_field_follows_its_own_changes():
-    encoder = ForecastEncoder(MANIFEST)
+    encoder = Encoder()
     for speed in (50, 60):
         forecast = build_forecast(speed=np.full((3, 3), speed, np.float32))
         assert encode_document("include=speed", forecast, encoder)["speed"]["a"] == [speed] * 3
@@ -195,7 +214,7 @@ def test_csv_rows_have_values_and_tags_and_ids_stay_text():
     ids = ("=cmd()", "b", 'null, "x"\n')
     query = parse_forecast_query(b"format=csv&include=typical&horizons=15")
     forecast = build_complete_forecast(detector_ids=ids)
-    response = ForecastEncoder(MANIFEST).encode_response(forecast, *query)
+    response = Encoder().encode_response(forecast, *query)
     rows = list(csv.DictReader(response.decode().split("\r\n\r\n")[1].splitlines(keepends=True)))
     assert [row["detector_id"] for row in rows] == ["'=cmd()", *ids[1:]]
     assert rows[1] == {
@@ -220,3 +239,38 @@ def test_geojson_has_longitude_first_and_the_tags():
     assert located["geometry"] == {"type": "Point", "coordinates": [8.3, 47.05]}
     assert unlocated["geometry"] is None
     assert unlocated["properties"] == {"detector_id": "b", "flags": ["stuck"], "forecast_15": 7.12}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_responses_after_partial_changes_equal_those_of_a_new_encoder(seed):
+    generator, encoder = np.random.default_rng(seed), Encoder()
+    forecast = build_block_forecast(generator, 1500)
+    for _ in range(40):
+        forecast = change_forecast(generator, forecast)
+        detectors = ",".join(generator.choice(forecast.detector_ids, 4))
+        options = generator.choice(["", "include=typical,speed", "format=csv", "format=geojson"])
+        query = f"detectors={detectors}&{options}" if generator.random() < 0.6 else options
+        query = parse_forecast_query(query.encode())
+        response = encoder.encode_response(forecast, *query)
+        assert response == Encoder().encode_response(forecast, *query)
+        head, body = response.split(b"\r\n\r\n")
+        assert b"Content-Length: %d\r\n" % len(body) in head
+    document = encode_document("", forecast, encoder)
+    assert tuple(document["forecasts"]) == forecast.detector_ids
+    np.testing.assert_allclose(list(document["forecasts"].values()), forecast.values, atol=0.0051)
+    assert document["detector_flags"] == forecast.detector_flags
+
+
+def test_subset_renders_only_its_blocks_and_a_change_discards_only_its_own():
+    generator, encoder = np.random.default_rng(0), Encoder()
+    forecast = build_block_forecast(generator, 1500)
+    rows = forecast.block_rows
+    encode_document(f"detectors={forecast.detector_ids[rows[3][0]]}", forecast, encoder)
+    layout = encoder.encoder.get_layout(DEFAULT_VARIANT)
+    assert layout.stale_blocks == set(range(len(rows))) - {3}
+    encode_document("", forecast, encoder)
+    values = forecast.values.copy()
+    values[rows[5][7]] += 1
+    forecast = dataclasses.replace(forecast, values=values)
+    encode_document(f"detectors={forecast.detector_ids[rows[3][0]]}", forecast, encoder)
+    assert layout.stale_blocks == {5}

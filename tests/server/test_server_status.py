@@ -2,10 +2,10 @@ from types import SimpleNamespace
 from unittest.mock import MagicMock, patch
 
 from splitcast.engine import report
-from splitcast.ipc.publication import decode_publication
+from splitcast.ipc.shared_record import SharedRecord
 from splitcast.server.site_server import SiteServer
 from splitcast.worker.publisher import RecordPublisher
-from tests.support.api import build_forecast, build_status
+from tests.support.api import ForecastPublisher, build_forecast, build_status
 from tests.support.engine import FIRST, EngineDriver
 
 
@@ -21,7 +21,9 @@ def test_step_and_counters_agree_if_the_worker_publishes_between_two_reads():
     server.source.build_status = lambda status: status
     server._supervisor.publication_record.version = [1]
     server._reader = SimpleNamespace(decode_status=decode_status)
-    server.get_forecast = lambda: build_forecast(step=next(steps))
+    server.get_forecast = lambda: ForecastPublisher().publish_forecast(
+        build_forecast(step=next(steps))
+    )
     status = SiteServer.get_status(server)
     assert status.step == status.update_count
 
@@ -39,7 +41,7 @@ def test_status_follows_a_fresh_neighbor_that_the_strict_fallback_omits():
     driver = EngineDriver(strict_fallback=True).start_serving()
     runtime = MagicMock(engine=driver.engine, network=SimpleNamespace(edges={}, bytes_sent=0))
     publisher = RecordPublisher(
-        MagicMock(), runtime, lambda: report.build_status(driver.engine, driver.now)
+        SharedRecord(), runtime, lambda: report.build_status(driver.engine, driver.now)
     )
     with (
         patch("splitcast.worker.publisher.read_monotonic", lambda: driver.now.monotonic),
@@ -48,7 +50,5 @@ def test_status_follows_a_fresh_neighbor_that_the_strict_fallback_omits():
         for _ in range(10):
             driver.deliver_live_embedding(FIRST, driver.step)
             driver.run_steps()
-            neighbor = (
-                decode_publication(publisher.publish_state()).decode_status().neighbors[FIRST]
-            )
+            neighbor = publisher.publish_state().decode_status().neighbors[FIRST]
             assert (neighbor.state, neighbor.staleness) == ("fresh", 1)

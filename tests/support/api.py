@@ -19,7 +19,8 @@ import uvloop
 
 from splitcast.history.history import History
 from splitcast.ingest.service import ReadingService, SubmissionObserver
-from splitcast.ipc.tags import Tags
+from splitcast.ipc.forecast_content import Content, ContentEncoder
+from splitcast.ipc.shared_publication import ServedForecast
 from splitcast.region.certificates import generate_api_identity
 from splitcast.region.manifest import Manifest, SiteEntry
 from splitcast.schema.forecast import Forecast
@@ -62,6 +63,19 @@ def build_large_forecast():
     detector_ids = tuple(f"{index:01000}" for index in range(1000))
     values = np.ones((1000, 3), np.float32)
     return build_forecast(detector_ids=detector_ids, values=values, detector_flags={})
+
+
+class ForecastPublisher:
+    """Turns forecasts into what a server reads from shared memory."""
+
+    def __init__(self):
+        self._encoder, self._content = ContentEncoder(), None
+
+    def publish_forecast(self, forecast):
+        parts = self._encoder.encode_content(forecast)
+        if self._content is None or parts is not self._content.parts:
+            self._content = Content(parts)
+        return ServedForecast(self._content, forecast.step, forecast.neighbor_steps)
 
 
 def build_status():
@@ -139,6 +153,7 @@ class FakeBackend(SubmissionObserver):
         self.forecast = build_forecast()
         self.status = build_status()
         self.history = History(manifest.parameters, DETECTOR_IDS)
+        self._publisher = ForecastPublisher()
         self.forecast_call_count = 0
         self.forecast_future = None
         self.is_outdated = False
@@ -164,11 +179,7 @@ class FakeBackend(SubmissionObserver):
     def get_forecast(self):
         forecast = self.forecast
         self.forecast_call_count += 1
-        return forecast
-
-    def get_tags(self):
-        forecast = self.get_forecast()
-        return forecast and Tags(forecast, forecast.step, forecast.neighbor_steps)
+        return forecast and self._publisher.publish_forecast(forecast)
 
     def has_current_access(self):
         return self.is_access_current

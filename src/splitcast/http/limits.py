@@ -121,7 +121,7 @@ class ConnectionLimiter:
             self._handshake_bytes + self._buffered_bytes > MAX_BUFFERED_BYTES
             and len(self._handshakes) > MIN_HANDSHAKE_COUNT
         ):
-            self._abort_connection(next(iter(self._handshakes)), "memory_limit")
+            self.abort_connection(next(iter(self._handshakes)), "memory_limit")
 
     def finish_transfer(self, connection: LimitedConnection) -> None:
         if connection in self._transfers:
@@ -144,7 +144,7 @@ class ConnectionLimiter:
                 deadline = monotonic() + self._limits.transfer_timeout_s
                 self._transfers[connection] = byte_count, deadline
             else:
-                self._abort_connection(connection, "timeout")
+                self.abort_connection(connection, "timeout")
         self._has_timer = bool(self._transfers)
 
     def _evict_connections(self) -> None:
@@ -164,7 +164,7 @@ class ConnectionLimiter:
 
         eviction_count = 1 + int(len(self._connections) * EVICTION_FRACTION)
         for connection in sorted(self._connections, key=get_priority)[:eviction_count]:
-            self._abort_connection(connection, "connection_limit")
+            self.abort_connection(connection, "connection_limit")
 
     def _evict_transfers(self) -> None:
         """Abort large unauthenticated transfers first, then those with the most bytes."""
@@ -176,8 +176,8 @@ class ConnectionLimiter:
         for connection in sorted(self._transfers, key=get_priority):
             if self._buffered_bytes <= self._limits.max_buffered_bytes * (1 - EVICTION_FRACTION):
                 break
-            self._abort_connection(connection, "memory_limit")
+            self.abort_connection(connection, "memory_limit")
 
-    def _abort_connection(self, connection: LimitedConnection, reason: str) -> None:
+    def abort_connection(self, connection: LimitedConnection, reason: str) -> None:
         self._counters.aborts_by_reason[reason] += 1
         connection.abort()

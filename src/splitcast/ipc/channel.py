@@ -33,7 +33,6 @@ class Channel(asyncio.Protocol):
         """Received calls run on `executor`, or in their order on `loop` without one."""
         self.loop = loop
         self.disconnected = asyncio.Event()
-        self.on_disconnected: Callable[[], object] = lambda: None
         self._executor = executor
         self._targets: dict[str, object] = {}  # by class name
         self._transport: asyncio.Transport | None = None
@@ -123,7 +122,6 @@ class Channel(asyncio.Protocol):
         for future in pending_calls.values():
             if not future.done():
                 future.set_exception(WorkerUnavailableError())
-        self.on_disconnected()
         self.disconnected.set()
 
     def data_received(self, data: bytes) -> None:

@@ -1,7 +1,7 @@
-"""A byte string in shared memory. Its one writer never waits for its reader, and never wakes it.
+"""A byte string in shared memory. Its one writer never waits for a reader, and never wakes one.
 
 The writer fills the slot that is not current, and then advances the version. A writer that stops at
-any point thus leaves the previous record intact. The reader takes no lock: a checksum, seeded
+any point thus leaves the previous record intact. A reader takes no lock: a checksum, seeded
 with the version, rejects a slot that was being overwritten, on any memory model.
 """
 
@@ -13,8 +13,11 @@ from xxhash import xxh3_64_intdigest
 
 from splitcast.system.memory_file import create_memory_file
 
-SLOT_BYTES = 64 << 20  # of address space; only the written pages use memory
+# These are sizes of address space. Only the written pages use memory.
+SLOT_BYTES = 1 << 20
+HEAP_BYTES = 256 << 20
 VERSION_BYTES = 8
+HEAP_OFFSET = VERSION_BYTES + 2 * SLOT_BYTES
 _SLOT_HEADER = struct.Struct("QQ")  # the record's length and checksum
 
 
@@ -22,11 +25,12 @@ class SharedRecord:
     def __init__(self, descriptor: int | None = None) -> None:
         """Create an empty record, or map the one that another process has passed."""
         if descriptor is None:
-            descriptor = create_memory_file("splitcast", VERSION_BYTES + 2 * SLOT_BYTES)
+            descriptor = create_memory_file("splitcast", HEAP_OFFSET + HEAP_BYTES)
             os.set_inheritable(descriptor, True)
         self.descriptor = descriptor
         self._memory = mmap.mmap(descriptor, 0)
         self.version = memoryview(self._memory)[:VERSION_BYTES].cast("Q")  # 0 while it is empty
+        self.heap = memoryview(self._memory)[HEAP_OFFSET:]  # for `shared_parts`
 
     def write_record(self, data: bytes) -> None:
         assert len(data) <= SLOT_BYTES - _SLOT_HEADER.size
@@ -40,6 +44,8 @@ class SharedRecord:
         """Return the record of `version`, or None if it has been overwritten."""
         offset = VERSION_BYTES + version % 2 * SLOT_BYTES
         length, checksum = _SLOT_HEADER.unpack_from(self._memory, offset)
+        if length > SLOT_BYTES:
+            return None
         offset += _SLOT_HEADER.size
         data = self._memory[offset : offset + length]
         return data if xxh3_64_intdigest(data, version) == checksum else None

@@ -15,8 +15,9 @@ from msgspec.structs import replace
 
 from splitcast.errors import InputError
 from splitcast.replica.keys import Chain, decode_chain
-from splitcast.replication.messages import Append, Entry, Message
+from splitcast.replication.messages import Append, Entry, LeaseGrant, Message
 from splitcast.settings.replica_settings import ReplicaSettings
+from splitcast.storage.common.changed_parts import ChangedPartsCoder
 from splitcast.storage.common.deltas import PartsCoder
 from splitcast.transport.resolver import Resolver
 
@@ -61,6 +62,7 @@ class ReplicaLink(asyncio.Protocol):
         self._error: Exception | None = None
         self._is_writable = True
         self._parts = PartsCoder()  # of the checkpoints on this connection
+        self._step_forecasts, self._leased_forecasts = ChangedPartsCoder(), ChangedPartsCoder()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -158,25 +160,34 @@ class ReplicaLink(asyncio.Protocol):
     def _encode_message(self, message: Message) -> bytes:
         if isinstance(message, Append) and message.entries:
             message = replace(message, entries=list(map(self._omit_parts, message.entries)))
+        elif isinstance(message, LeaseGrant) and isinstance(message.forecast, tuple):
+            changes = self._leased_forecasts.encode_parts(message.forecast)
+            message = replace(message, forecast=changes)
         return msgpack.encode(message)
 
     def _decode_message(self, frame: bytes | memoryview) -> Message:
         message = _MESSAGE_DECODER.decode(frame)
         if isinstance(message, Append):
             message.entries[:] = map(self._restore_parts, message.entries)
+        elif isinstance(message, LeaseGrant) and isinstance(message.forecast, tuple):
+            return replace(message, forecast=self._leased_forecasts.decode_parts(message.forecast))
         return message
 
     def _omit_parts(self, entry: Entry) -> Entry:
         if entry.step is None:
             return entry
-        parts = self._parts.encode_parts(entry.step.checkpoint)
-        return replace(entry, step=replace(entry.step, checkpoint=parts))
+        parts, forecast = self._parts.encode_parts(entry.step.checkpoint), entry.step.forecast
+        if isinstance(forecast, tuple):
+            forecast = self._step_forecasts.encode_parts(forecast)
+        return replace(entry, step=replace(entry.step, forecast=forecast, checkpoint=parts))
 
     def _restore_parts(self, entry: Entry) -> Entry:
         if entry.step is None:
             return entry
-        parts = self._parts.decode_parts(entry.step.checkpoint)
-        return replace(entry, step=replace(entry.step, checkpoint=parts))
+        parts, forecast = self._parts.decode_parts(entry.step.checkpoint), entry.step.forecast
+        if isinstance(forecast, tuple):
+            forecast = self._step_forecasts.decode_parts(forecast)
+        return replace(entry, step=replace(entry.step, forecast=forecast, checkpoint=parts))
 
 
 def open_replication_listener(host: str, port: int) -> socket.socket:

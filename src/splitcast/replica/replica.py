@@ -7,7 +7,7 @@ import threading
 from collections.abc import Awaitable, Callable
 from functools import partial
 from math import inf
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -15,10 +15,11 @@ from msgspec.structs import replace
 from splitcast.errors import ReplicaUnavailableError, StorageError
 from splitcast.http.request_parser import Request
 from splitcast.ipc.channel import Channel
-from splitcast.ipc.publication import ForecastDecoder, Publication, decode_publication
+from splitcast.ipc.forecast_content import Parts
+from splitcast.ipc.publication import Publication, decode_publication, encode_publication
 from splitcast.ipc.reconfiguration import apply_access_settings
+from splitcast.ipc.shared_publication import PublicationReader, ServedForecast
 from splitcast.ipc.shared_record import SharedRecord
-from splitcast.ipc.tags import Tags
 from splitcast.region.manifest_file import MANIFEST_FILE
 from splitcast.replica import problems
 from splitcast.replica.commands import ChangeReadings, RecordLoss
@@ -37,13 +38,13 @@ from splitcast.replication.applier import InstallSnapshot
 from splitcast.replication.configuration import Configuration
 from splitcast.replication.core import Ready, ReplicaCore, TrainerLease
 from splitcast.replication.log import StoreMark
-from splitcast.replication.messages import STORAGE_FAULTS, Group, Step
-from splitcast.schema.forecast import Forecast
+from splitcast.replication.messages import STORAGE_FAULTS, EncodedForecast, Group, Step
 from splitcast.schema.replication_status import ReplicationStatus
 from splitcast.schema.status import SiteStatus
 from splitcast.server.forecast_source import ForecastSource
 from splitcast.settings.replica_settings import REPLICATION_IDENTITY_FILE, ReplicaSettings
 from splitcast.settings.site_configuration import SiteConfiguration, SiteSettings
+from splitcast.storage.common.changed_parts import ChangedPartsCoder
 from splitcast.storage.common.deltas import PartsCoder
 from splitcast.storage.replica_log.witness import Witness
 from splitcast.system.clocks import read_monotonic
@@ -121,10 +122,13 @@ class Replica(ForecastSource):
         self._channel, self._lease_record = channel, records[1]
         self._directory, self._on_settings = directory, on_settings
         self._trainer_lease: TrainerLease | None = None
-        self._recent_publications = b"", b""  # newest first
-        self._published = b"", Publication()
-        self._tagged: tuple[Forecast | None, Tags | None] = None, None
-        self._decoder = ForecastDecoder()
+        self._recent_publications: tuple[EncodedForecast, ...] = (), ()  # newest first
+        self._reader = PublicationReader(self._service.served_record)
+        # `ReplicaRole` has their encoders.
+        self._publication_coder, self._saved_forecast_coder = (
+            ChangedPartsCoder(),
+            ChangedPartsCoder(),
+        )
         self._running_requests: dict[int, Request] = {}  # by job_id
 
     def start_threads(self, start_thread: StartThread) -> None:
@@ -171,30 +175,18 @@ class Replica(ForecastSource):
             self._served_configuration = configuration
         return configuration
 
-    def get_forecast(self) -> Forecast | None:
-        lease, now = self._service.lease, read_monotonic()
-        if lease is None or now >= lease.expiry:
-            return None
-        _, data, input_expiry = lease.publication
-        if data is not self._published[0]:
-            self._published = data, decode_publication(data)
-        return self._decoder.get_forecast(self._published[1], now >= input_expiry)
+    def get_forecast(self) -> ServedForecast | None:
+        return self._reader.get_forecast()
 
-    def get_tags(self) -> Tags | None:
-        if (forecast := self.get_forecast()) is None:
-            return None
-        # The decoder keeps `content` across steps, and the head cache tells steps by identity.
-        if forecast is not self._tagged[0]:
-            content = (self._decoder.content,)
-            self._tagged = forecast, Tags(content, forecast.step, forecast.neighbor_steps)
-        return self._tagged[1]
+    def get_record(self) -> SharedRecord:
+        return self._service.served_record
 
-    def get_served_publication(self) -> tuple[bytes, bool] | None:
+    def get_served_publication(self) -> tuple[Publication, bool] | None:
         """Return what `get_forecast` serves, and whether its inputs have expired."""
         lease, now = self._service.lease, read_monotonic()
         if lease is None or now >= lease.expiry:
             return None
-        return lease.publication[1], now >= lease.publication[2]
+        return decode_publication(lease.publication[1]), now >= lease.publication[2]
 
     def wait_for_forecast(self) -> asyncio.Future[None] | None:
         return self._service.serving_gap.wait_for_lease()
@@ -286,9 +278,10 @@ class Replica(ForecastSource):
     async def commit_step(self, epoch: int, step: Step, command: bytes) -> StepState | None:
         """Return None unless this replica is the trainer of `epoch`.
 
-        The checkpoint of `step` is coded as its difference from that of the worker's last call.
+        The forecast and the checkpoint of `step` are coded as differences from the last call's.
         """
-        step = replace(step, checkpoint=self._checkpoint_coder.decode_parts(step.checkpoint))
+        forecast = self._saved_forecast_coder.decode_parts(cast(Parts, step.forecast))
+        step = Step(step.number, forecast, self._checkpoint_coder.decode_parts(step.checkpoint))
         index = await self._service.propose_step(epoch, step, command)
         return None if index is None else await self.wait_for_step(epoch, index)
 
@@ -303,12 +296,13 @@ class Replica(ForecastSource):
         )
         return StepState(index, log.commit_index >= index) if has_lease() else None
 
-    def publish_forecast(self, epoch: int, data: bytes) -> None:
-        publication = decode_publication(data)
+    def publish_forecast(self, epoch: int, changes: Parts) -> None:
+        """`changes` are the parts that differ from those of the previous call."""
+        publication = decode_publication(self._publication_coder.decode_parts(changes))
         # Each replica has its own clock, so the lease carries the expiry.
         shared = replace(publication, expiry_time=inf, replication=self._describe_replicas())
         leased = leases.LeasedForecast(
-            publication.step, msgpack.encode(shared), publication.expiry_time
+            publication.step, encode_publication(shared), publication.expiry_time
         )
         self._service.run_core(partial(self._service.node.publish_forecast, epoch, leased))
 

@@ -12,12 +12,7 @@ from splitcast.engine.checkpoint import PendingStep, Provenance, SavedState
 from splitcast.engine.model_settings import parse_model_settings
 from splitcast.errors import InputError, ReplicaUnavailableError
 from splitcast.ipc.channel import Channel
-from splitcast.ipc.publication import (
-    ForecastDecoder,
-    Publication,
-    PublicationEncoder,
-    decode_publication,
-)
+from splitcast.ipc.publication import Publication, PublicationEncoder, encode_publication
 from splitcast.ipc.shared_record import SharedRecord
 from splitcast.replica.commands import (
     RecordAudit,
@@ -30,6 +25,7 @@ from splitcast.replica.replica import TRAINER_LEASE, Replica, RoleListener
 from splitcast.replication.messages import Step
 from splitcast.schema.forecast import Forecast
 from splitcast.settings.site_configuration import SiteConfiguration
+from splitcast.storage.common.changed_parts import ChangedPartsCoder
 from splitcast.storage.common.deltas import PartsCoder
 from splitcast.storage.readings.loss_report import LOSS_FILE
 from splitcast.storage.steps.checkpoints import CheckpointStore
@@ -68,7 +64,8 @@ class ReplicaRole(RoleListener):
         self._isolation = 0, False  # as last reported, with the epoch
         self._encoder = PublicationEncoder()
         self._checkpoint_coder = PartsCoder()  # `Replica.commit_step` has its decoder
-        self._decoders = ForecastDecoder(), ForecastDecoder()
+        self._publication_coder = ChangedPartsCoder()
+        self._saved_forecast_coder = ChangedPartsCoder()
 
     def share_loss(self) -> None:
         """Commit the trainer's record of lost readings, or its deletion, once per epoch."""
@@ -85,7 +82,7 @@ class ReplicaRole(RoleListener):
         return 0 < self.epoch == self.get_lease()[0]
 
     def wait_for_training(
-        self, configuration: SiteConfiguration, encode_publication: Callable[[], bytes]
+        self, configuration: SiteConfiguration, publish_state: Callable[[], Publication]
     ) -> float | None:
         """Return when the trainer must call again. A follower sleeps, and gets None."""
         self.role_changed.clear()
@@ -99,7 +96,7 @@ class ReplicaRole(RoleListener):
         if not self.epoch:
             if self._runtime.network:  # a site that has just become replicated
                 if self._runtime.get_forecast():
-                    self.publish_forecast(epoch, encode_publication())
+                    self.publish_forecast(epoch, publish_state())
                 self._runtime.stop_training()
             self._runtime.load_readings()
             self._runtime.start_training(configuration, self, epoch)
@@ -117,8 +114,9 @@ class ReplicaRole(RoleListener):
             self._channel.send_notification(Replica.report_isolation, *isolation)
         return expiry
 
-    def publish_forecast(self, epoch: int, data: bytes) -> None:
-        self._channel.send_notification(Replica.publish_forecast, epoch, data)
+    def publish_forecast(self, epoch: int, publication: Publication) -> None:
+        changes = self._publication_coder.encode_parts(encode_publication(publication))
+        self._channel.send_notification(Replica.publish_forecast, epoch, changes)
 
     def load(self) -> SavedState:
         if step := self._channel.call_method(Replica.find_last_step):
@@ -131,7 +129,7 @@ class ReplicaRole(RoleListener):
         fallback = self._runtime.engine.get_pending_fallback()
         forecast = self._encoder.encode_saved_publication(fallback, checkpoint)
         changes = self._checkpoint_coder.encode_parts(encode_checkpoint(checkpoint))
-        step = Step(checkpoint.step, forecast, changes)
+        step = Step(checkpoint.step, self._saved_forecast_coder.encode_parts(forecast), changes)
         *earlier_records, record = (item.audit_record for item in steps)
         command = msgpack.encode(RecordAudit(record, earlier_records))
         state = self._channel.call_method(Replica.commit_step, self.epoch, step, command)
@@ -169,8 +167,7 @@ class ReplicaRole(RoleListener):
 
     def _record_served_forecast(self) -> None:
         """A live site's follower asks the server only once per interval or new reading."""
-        runtime, (decoder, fallback_decoder) = self._runtime, self._decoders
-        publication = Publication()
+        runtime, publication = self._runtime, Publication()
 
         def fetch_forecast() -> Forecast | None:
             nonlocal publication
@@ -183,11 +180,9 @@ class ReplicaRole(RoleListener):
                 return None
             if (served := self._channel.call_method(Replica.get_served_publication)) is None:
                 return None
-            publication = decode_publication(served[0])
-            forecast = decoder.get_forecast(publication, served[1])
+            publication, is_expired = served
+            forecast = publication.decode_forecast(is_expired)
             self._recorded_key = forecast.origin, forecast.latest_reading
             return forecast
 
-        runtime.record_forecast(
-            fetch_forecast, lambda: fallback_decoder.get_forecast(publication, True)
-        )
+        runtime.record_forecast(fetch_forecast, lambda: publication.decode_forecast(True))

@@ -11,6 +11,8 @@ from contextlib import suppress
 from functools import partial
 from typing import Any
 
+from msgspec.structs import replace
+
 from splitcast.errors import (
     AbandonedRequestError,
     CorruptStoreError,
@@ -20,6 +22,8 @@ from splitcast.errors import (
     WorkerUnavailableError,
 )
 from splitcast.ipc.channel import Channel
+from splitcast.ipc.publication import decode_publication
+from splitcast.ipc.shared_publication import Leases, PublicationWriter
 from splitcast.ipc.shared_record import SharedRecord
 from splitcast.replica.links import ReplicaLinks
 from splitcast.replica.log_writer import LogWriter
@@ -63,9 +67,12 @@ class LeaseGap:
         else:
             self._held_until = min(self._held_until, now)
 
+    def get_wait_end(self) -> float:
+        return self._held_until + MAX_HOLD_S
+
     def wait_for_lease(self) -> asyncio.Future[None] | None:
         """Return a future that ends with the present gap, or None after a long gap."""
-        remaining_s = self._held_until + MAX_HOLD_S - read_monotonic()
+        remaining_s = self.get_wait_end() - read_monotonic()
         if self._waiter is None and remaining_s > 0:
             waiter = self._waiter = self._loop.create_future()
             timer = self._loop.call_later(remaining_s + 0.001, self._release_requests)
@@ -110,6 +117,9 @@ class ReplicaService:
         now = read_monotonic()
         self.serving_gap = LeaseGap(self.loop, now if is_serving else -math.inf)
         self.access_gap = LeaseGap(self.loop, now + Timing.lease_s)  # a start begins with silence
+        self.served_record = SharedRecord()  # from which every server process answers
+        self._served_writer = PublicationWriter(self.served_record)
+        self._served_state: tuple[ReadLease | None, Leases | None] = None, None
         self._snapshots = snapshots
         self._channel = channel
         self._worker_record, self._worker_version = worker_record, 0
@@ -122,6 +132,7 @@ class ReplicaService:
         self._outcomes: dict[str, asyncio.Future[RequestOutcome]] = {}
         self._conditions: dict[asyncio.Future[None], Callable[[], object]] = {}
         links.receive_message = self._receive_message
+        self._share_leases()
 
     def start_protocol(self, listener: socket.socket) -> None:
         self.links.start_task(self.links.listen(listener))
@@ -246,6 +257,7 @@ class ReplicaService:
         self.serving_gap.observe_lease(lease.expiry if lease else -math.inf, now)
         if access.expiry > -math.inf:
             self.access_gap.observe_lease(access.expiry, now)
+        self._share_leases()
         for recipient, message in ready.messages:
             if isinstance(message, Handover):
                 cause = message.fault or "removal"
@@ -269,6 +281,22 @@ class ReplicaService:
                 self._timer.cancel()
             self._timer_deadline, delay_s = ready.deadline, min(ready.deadline - now, MAX_IDLE_S)
             self._timer = self.loop.call_later(max(delay_s, 0) + 0.001, self._handle_timer)
+
+    def _share_leases(self) -> None:
+        """It must precede any message, which may say that a lease is returned (P5)."""
+        lease, publication = self.lease, self._served_writer.publication
+        leases = Leases(
+            lease.expiry if lease else -math.inf,
+            self.serving_gap.get_wait_end(),
+            self.access.expiry,
+            self.access_gap.get_wait_end(),
+        )
+        if (lease, leases) != self._served_state:
+            if lease:
+                _, forecast, input_expiry = lease.publication
+                publication = replace(decode_publication(forecast), expiry_time=input_expiry)
+            self._served_writer.write_publication(publication, leases)
+            self._served_state = lease, leases
 
     def _handle_timer(self) -> None:
         self._timer_deadline = math.inf

@@ -12,13 +12,13 @@ The leader switches to a higher step in three phases:
 import math
 from typing import NamedTuple
 
-from splitcast.replication.messages import Acknowledgment, LeaseGrant
+from splitcast.replication.messages import Acknowledgment, EncodedForecast, LeaseGrant
 from splitcast.replication.timing import Timing
 
 
 class LeasedForecast(NamedTuple):
     step: int
-    forecast: bytes
+    forecast: EncodedForecast
     input_expiry: float  # local time from which only the local-only fallback is valid (P4)
 
 
@@ -40,7 +40,7 @@ class LeaseHolder:
         self.generation = 0
         self.publication_version = 0
         self.lease: ReadLease | None = None
-        self._forecast = b""
+        self._forecast: EncodedForecast = ()
 
     def observe_generation(self, generation: int) -> None:
         if generation > self.generation:

@@ -39,9 +39,13 @@ class Group(Struct, frozen=True):
         return voters if len(voters := self.list_voters()) <= 2 else []
 
 
+# In parts, so that an unchanged one is not sent or written again. Release 0.6.0 logged one string.
+EncodedForecast = tuple[bytes, ...] | bytes
+
+
 class Step(Struct, frozen=True, array_like=True):
     number: int
-    forecast: bytes
+    forecast: EncodedForecast
     checkpoint: tuple[bytes, ...]  # in parts, so that an unchanged one is not sent or written again
 
 
@@ -154,7 +158,7 @@ class LeaseGrant(_Message, frozen=True, tag="LeaseGrant"):
     lease_generation: int
     publication_version: int
     step: int
-    forecast: bytes | None  # None if the follower has this version
+    forecast: EncodedForecast | None  # None if the follower has this version
 
 
 class MemberChange(Struct, frozen=True, array_like=True, tag="MemberChange"):
@@ -185,7 +189,7 @@ class Handover(_Message, frozen=True, tag="Handover"):
     fault: Fault | None  # None if the leader is to be removed
     lease_duration_s: float  # for which the leader's leases may last
     step: int  # that they name
-    forecast: bytes | None  # None if no step is served
+    forecast: EncodedForecast | None  # None if no step is served
 
 
 class Removal(_Message, frozen=True, tag="Removal"):

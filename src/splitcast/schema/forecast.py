@@ -37,6 +37,10 @@ class Forecast:
 
     def get_decimal_count(self, field_name: str) -> int:
         """Return the precision at which the API and the archive have an array field."""
-        if field_name == "congestion":
-            return PROBABILITY_DECIMAL_COUNT
-        return DECIMAL_COUNTS["speed" if field_name == "speed" else self.target]
+        return get_decimal_count(self.target, field_name)
+
+
+def get_decimal_count(target: Quantity, field_name: str) -> int:
+    if field_name == "congestion":
+        return PROBABILITY_DECIMAL_COUNT
+    return DECIMAL_COUNTS["speed" if field_name == "speed" else target]

@@ -4,8 +4,7 @@ import asyncio
 from typing import Protocol
 
 from splitcast.http.request_parser import Request
-from splitcast.ipc.tags import Tags
-from splitcast.schema.forecast import Forecast
+from splitcast.ipc.shared_publication import ServedForecast
 from splitcast.schema.status import SiteStatus
 from splitcast.settings.site_configuration import SiteConfiguration
 
@@ -17,11 +16,8 @@ class ServingBackend(Protocol):
     def configuration(self) -> SiteConfiguration:
         """The current configuration. Call ApiServer.reload after replacing it."""
 
-    def get_forecast(self) -> Forecast | None:
+    def get_forecast(self) -> ServedForecast | None:
         """Return the forecast that is valid now, or None while the site must not answer."""
-
-    def get_tags(self) -> Tags | None:
-        """Describe the result of `get_forecast`, which costs much more after a new step."""
 
     def wait_for_forecast(self) -> asyncio.Future[None] | None:
         """Without a forecast, requests wait for the returned future. With None they get 503."""

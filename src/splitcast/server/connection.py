@@ -6,6 +6,7 @@ therefore never ages in a queue behind a slow reader or a slow POST.
 """
 
 import asyncio
+from collections.abc import Iterator
 from functools import partial
 from math import inf
 from os import write
@@ -16,6 +17,7 @@ from splitcast.errors import AbandonedRequestError
 from splitcast.http.endpoint import Retry
 from splitcast.http.handshake_queue import has_client_timed_out, is_abandoned, read_input_age_s
 from splitcast.http.iteration_limit import MIN_CONNECTION_COUNT
+from splitcast.http.large_response import LargeResponse
 from splitcast.http.limits import ConnectionLimiter
 from splitcast.http.request_parser import Request, RequestParser
 from splitcast.http.responses import (
@@ -37,6 +39,7 @@ class HttpConnection(asyncio.Protocol):
     """Owns one client's socket and unparsed input, and answers its requests in order."""
 
     __slots__ = (
+        "_chunks",
         "_counters",
         "_descriptor",
         "_has_timed_out",
@@ -70,6 +73,7 @@ class HttpConnection(asyncio.Protocol):
         self._limiter = limiter
         self._parser: RequestParser | None = None  # created on first use
         self._input = b""  # received and not yet parsed
+        self._chunks: Iterator[bytes] | None = None  # the rest of a large response
         self._rejection: tuple[bytes, Request] | None = None  # follows all earlier responses
         self._is_idle = True  # no transfer is registered with the limiter
         self._is_waiting = False  # for a background job or a scheduled callback
@@ -85,6 +89,7 @@ class HttpConnection(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._discard_input()
+        self._chunks = None
         self._limiter.remove_connection(self)
         self._router.streams.remove_stream(self)
 
@@ -138,7 +143,9 @@ class HttpConnection(asyncio.Protocol):
         for _ in range(MAX_OPERATIONS_PER_CALLBACK):
             if self._is_waiting or self._is_write_paused or self._transport.is_closing():
                 break
-            if self._parser is not None and self._parser.requests:
+            if self._chunks is not None:
+                self._write_chunk(self._chunks)
+            elif self._parser is not None and self._parser.requests:
                 self._answer_request(self._parser.requests.pop(0))
             elif self._rejection:
                 self._write_response(*self._rejection)
@@ -186,6 +193,9 @@ class HttpConnection(asyncio.Protocol):
             self.is_authenticated, self.last_request_time = True, read_monotonic()
         if isinstance(response, bytes):
             self._write_response(response, request)
+        elif isinstance(response, LargeResponse):
+            self._chunks = None if request.method == b"HEAD" else response.chunks
+            self._write_response(response.head, request)
         elif isinstance(response, EventStream):
             self._start_stream(response, request)
         elif isinstance(response, Retry):
@@ -278,7 +288,18 @@ class HttpConnection(asyncio.Protocol):
         # input is discarded until the client closes or the transfer timeout expires.
         self._discard_input()
         response = add_headers(response, headers + b"Connection: close\r\n")
-        (self._write_data if self._is_streaming else self._write_last_data)(response)
+        is_complete = not (self._is_streaming or self._chunks)
+        (self._write_last_data if is_complete else self._write_data)(response)
+
+    def _write_chunk(self, chunks: Iterator[bytes]) -> None:
+        try:
+            self._write_data(next(chunks))
+        except ConnectionAbortedError:
+            self._limiter.abort_connection(self, "memory_limit")
+        except StopIteration:
+            self._chunks = None
+            if self._is_closing:
+                self._write_last_data(b"")
 
     def _encrypt_data(self, data: bytes) -> bytes:
         return data

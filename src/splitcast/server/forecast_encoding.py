@@ -1,146 +1,149 @@
 """Encodes forecast responses, and caches what the next request can reuse.
 
-Numbers are formatted when they change, on the next request. Responses for subsets of detectors are
-not cached, so memory does not depend on the number of distinct queries. Most requests find the CPU
-caches cold, where each call costs microseconds (journal/serving-fast-path.md).
+Numbers are formatted when their block has changed, on the next request for it. Responses for
+subsets of detectors are not cached, so memory does not depend on the number of distinct queries.
 """
 
 import json
 import random
+from collections.abc import Collection, Hashable
 from typing import NamedTuple
 
 import orjson
+from xxhash import xxh3_64_intdigest
 
+from splitcast.http.large_response import (
+    MIN_LARGE_BYTES,
+    LargeResponse,
+    Rows,
+    RowStore,
+    generate_chunks,
+)
+from splitcast.ipc.forecast_content import Content
+from splitcast.ipc.shared_publication import ServedForecast
 from splitcast.region.manifest import Manifest
-from splitcast.schema.forecast import Forecast
 from splitcast.schema.forecast_query import DEFAULT_VARIANT, Variant, resolve_detectors
-from splitcast.server.forecast_formats import LAYOUTS, Detectors, JsonLayout, ResponseLayout
+from splitcast.server.forecast_formats import LAYOUTS, Detectors, ResponseLayout
 
-MAX_CACHED_VARIANTS = 32
+MIN_CACHED_VARIANTS, MAX_CACHED_VARIANTS = 4, 32
+MAX_CACHED_ENTRIES = 160_000  # of all variants together, within the two limits above
 
 
-class ResponseParts(NamedTuple):
-    """The default response without its length and its tags, which `tag_fields` encodes to."""
+class Selection(NamedTuple):
+    """The detectors of a query."""
 
-    status_line: bytes  # without its CRLF
-    headers: bytes  # up to the value of Content-Length
-    after_length: bytes  # up to the body
-    tag_fields: dict[str, object]
-    site_tail: bytes  # the rest of the body for all detectors
-    subset_tail: bytes  # the same up to the value of detector_flags
-    entries: dict[bytes, bytes | None]  # those of JsonLayout; None for a flagged detector
-    flagged_entries: dict[bytes, tuple[bytes, bytes]]  # the entry, and detector_flags for it alone
+    detectors: Detectors  # for which the other fields are valid
+    keys: Collection[bytes] | None  # None for the whole site
+    blocks: Collection[int]
 
 
 class ForecastEncoder:
-    """Owns the encoded responses of the most recent Forecast, which it recognizes by identity."""
-
-    __slots__ = (
-        "_content",
-        "_detectors",
-        "_layouts",
-        "_manifest",
-        "_site_responses",
-        "_tags",
-        "forecast",
-    )
+    """Owns the layouts of the forecast that was last passed to `set_forecast`."""
 
     def __init__(self, manifest: Manifest) -> None:
-        self._manifest = manifest
-        self._detectors = Detectors(manifest, ())
-        # These change with every step.
-        self.forecast: Forecast | None = None
-        self._tags = b""
-        self._site_responses: dict[Variant, bytes] = {}
-        # These change with the content, which is everything but the numbers of the steps.
-        self._content: object = None
+        self.manifest = manifest
+        self._row_store = RowStore()
         self._layouts: dict[Variant, ResponseLayout] = {}
+        self._content: Content | None = None  # it is everything but the numbers of the steps
+        self._site_rows: dict[Variant, Rows] = {}
+        self.forecast: ServedForecast | None = None
+
+    def set_forecast(self, forecast: ServedForecast) -> None:
+        if forecast is not self.forecast:
+            if forecast.content is not self._content:
+                self._set_content(forecast.content)
+            fields = self._tag_fields
+            fields["step"], fields["neighbor_steps"] = forecast.step, forecast.neighbor_steps
+            self.forecast, self.tags = forecast, orjson.dumps(fields)[:-1]
+
+    def select_detectors(self, detectors: bytes | None) -> Selection:
+        """`detectors` is the percent-encoded list of a query, or None for all."""
+        if detectors is None:
+            return Selection(self.detectors, None, range(len(self._block_digests)))
+        keys, blocks_by_key = dict.fromkeys(detectors.split(b",")), self.detectors.blocks_by_key
+        if not keys.keys() <= blocks_by_key.keys():
+            keys = resolve_detectors(keys, blocks_by_key)
+        return Selection(self.detectors, keys, set(map(blocks_by_key.__getitem__, keys)))
+
+    def get_version(self, selection: Selection) -> Hashable:
+        """Return a value that changes whenever more than the steps of a response may have."""
+        if selection.keys is None:
+            return self._digest
+        return self._summary_digest + sum(map(self._block_digests.__getitem__, selection.blocks))
+
+    def get_layout(self, variant: Variant) -> ResponseLayout:
+        assert self._content is not None
+        if (layout := self._layouts.get(variant)) is None:
+            layout = self._create_layout(variant)
+        elif layout.content is self._content:
+            return layout
+        layout.set_content(self._content, self._digest)
+        return layout
 
     def encode_response(
-        self, forecast: Forecast, detectors: bytes | None = None, variant: Variant = DEFAULT_VARIANT
-    ) -> bytes:
-        if forecast is not self.forecast:
-            self._replace_forecast(forecast)
-        if detectors is None and (response := self._site_responses.get(variant)):
-            return response
-        layout = self._layouts.get(variant) or self._create_layout(forecast, variant)
-        if detectors is not None:
-            keys = dict.fromkeys(detectors.split(b","))
-            try:
-                return layout.encode_response(forecast, self._tags, keys)
-            except KeyError:
-                keys = resolve_detectors(keys, layout.entries)
-                return layout.encode_response(forecast, self._tags, keys)
-        response = layout.encode_response(forecast, self._tags, layout.entries)
-        self._site_responses[variant] = response
-        return response
+        self, selection: Selection, variant: Variant = DEFAULT_VARIANT
+    ) -> bytes | LargeResponse:
+        assert self.forecast is not None
+        layout = self.get_layout(variant)
+        rows = self.get_rows(selection, variant)
+        prefix, separator, suffix = layout.build_frame(self.forecast, self.tags)
+        length = len(prefix) + rows.byte_count + len(separator) * (len(rows) - 1) + len(suffix)
+        if length < MIN_LARGE_BYTES:
+            return layout.head_template % (length, prefix + separator.join(rows) + suffix)
+        chunks = generate_chunks(prefix, rows, separator, suffix)
+        return LargeResponse(layout.head_template % (length, b""), chunks)
 
-    def split_response(self, forecast: Forecast) -> ResponseParts:
-        head, _, body = self.encode_response(forecast).partition(b"\r\n\r\n")
-        status_line, _, headers = head.partition(b"\r\n")
-        headers, name, rest = headers.partition(b"Content-Length: ")
-        layout = self._layouts[DEFAULT_VARIANT]
-        assert isinstance(layout, JsonLayout)
-        return ResponseParts(
-            status_line,
-            headers + name,
-            rest.lstrip(b"0123456789") + b"\r\n\r\n",
-            _build_tag_fields(forecast),
-            body.removeprefix(self._tags),
-            *layout.subset_parts,
-        )
+    def encode_json_body(self, selection: Selection, variant: Variant) -> bytes:
+        if selection.keys is None:
+            return self.tags + b"".join(self.get_rows(selection, variant))
+        layout = self.get_layout(variant)
+        layout.render_blocks(selection.blocks)
+        return self.tags + b"".join(layout.encode_rows(selection.keys))
 
-    def _replace_forecast(self, forecast: Forecast) -> None:
-        arrays = [forecast.values, forecast.typical, forecast.lower, forecast.upper]
-        arrays += forecast.speed, forecast.congestion
-        content = (
-            [values is None or values.tobytes() for values in arrays],
-            forecast.origin,
-            forecast.latest_reading,
-            forecast.detector_flags,
-            forecast.detector_ids,
-            forecast.target,
-            forecast.interval_s,
-            forecast.mode,
-            forecast.missing_neighbors,
-            tuple(forecast.neighbor_steps),
-        )
-        if content != self._content:
-            if forecast.detector_ids != self._detectors.ids:
-                self._detectors = Detectors(self._manifest, forecast.detector_ids)
+    def get_rows(self, selection: Selection, variant: Variant) -> Rows:
+        """Return the part of a body that does not depend on the steps."""
+        if selection.keys is None and (rows := self._site_rows.get(variant)):
+            return rows
+        layout = self.get_layout(variant)
+        layout.render_blocks(selection.blocks)
+        rows = self._row_store.add_rows(layout.encode_rows(selection.keys or layout.entries))
+        if selection.keys is None:
+            self._site_rows[variant] = rows
+        return rows
+
+    def _set_content(self, content: Content) -> None:
+        if self._content is None or content.detectors != self.detectors.encoded_table:
+            self.detectors: Detectors = Detectors(self.manifest, content.detectors)
             self._layouts.clear()
-            self._content = content
-        self._tags = orjson.dumps(_build_tag_fields(forecast))[:-1]
-        self._site_responses.clear()
-        self.forecast = forecast
+            self._block_digests = list(map(xxh3_64_intdigest, content.blocks))
+        else:
+            for index, block in enumerate(content.blocks):
+                if block is not self._content.blocks[index]:
+                    self._block_digests[index] = xxh3_64_intdigest(block)
+        self._summary_digest = xxh3_64_intdigest(content.parts[0], self.detectors.digest)
+        self._digest = xxh3_64_intdigest(orjson.dumps(self._block_digests), self._summary_digest)
+        self._site_rows.clear()
+        self._content, summary = content, content.summary
+        self._tag_fields: dict[str, object] = {
+            "site_id": summary.site_id,
+            "step": 0,
+            "mode": summary.mode,
+            "neighbor_steps": {},
+            "missing_neighbors": summary.missing_neighbors,
+        }
 
-    def _create_layout(self, forecast: Forecast, variant: Variant) -> ResponseLayout:
-        if len(self._layouts) >= MAX_CACHED_VARIANTS:
-            evicted = random.choice(list(self._layouts))  # a cycle of variants defeats any order
+    def _create_layout(self, variant: Variant) -> ResponseLayout:
+        fitting_count = MAX_CACHED_ENTRIES // len(self.detectors.keys)
+        if len(self._layouts) >= min(max(fitting_count, MIN_CACHED_VARIANTS), MAX_CACHED_VARIANTS):
+            # A cycle of variants would defeat any order.
+            evicted = random.choice([each for each in self._layouts if each is not DEFAULT_VARIANT])
             del self._layouts[evicted]
-            self._site_responses.pop(evicted, None)
-        layout = LAYOUTS[variant.format](forecast, self._detectors, variant)
-        self._layouts[variant] = layout
+            self._site_rows.pop(evicted, None)
+        layout = self._layouts[variant] = LAYOUTS[variant.format](self.detectors, variant)
         return layout
 
 
-def _build_tag_fields(forecast: Forecast) -> dict[str, object]:
-    return {
-        "site_id": forecast.site_id,
-        "step": forecast.step,
-        "mode": forecast.mode,
-        "neighbor_steps": forecast.neighbor_steps,
-        "missing_neighbors": forecast.missing_neighbors,
-    }
-
-
-def get_entity_tag(response: bytes) -> bytes:
-    """Return the quoted part of a forecast response's ETag."""
-    start = response.index(b'ETag: W/"') + len(b"ETag: W/")
-    return response[start : response.index(b"\r", start)]
-
-
-def encode_not_modified(forecast: Forecast, entity_tag: bytes) -> bytes:
+def encode_not_modified(forecast: ServedForecast, entity_tag: bytes) -> bytes:
     """Return a 304. Its headers tag the client's values with the current steps (P3-P5)."""
     return (
         b"HTTP/1.1 304 Not Modified\r\nCache-Control: no-store\r\nETag: W/%b\r\n"

@@ -1,24 +1,28 @@
 """The endpoints that depend on the current forecast."""
 
-from collections.abc import Callable
+import asyncio
+from collections.abc import Callable, Hashable
 from functools import partial
 from http import HTTPStatus
 from time import monotonic
 
-import numpy as np
-
 from splitcast.http.authentication import Grant
 from splitcast.http.endpoint import Endpoint, Retry, ServerCall
+from splitcast.http.large_response import LargeResponse
 from splitcast.http.request_parser import Request
 from splitcast.http.responses import RETRY_HEADER, HttpError, encode_error_response
+from splitcast.ipc.shared_publication import ServedForecast
 from splitcast.schema import forecast_schema
 from splitcast.schema.forecast_query import DEFAULT_VARIANT, parse_forecast_query
 from splitcast.server.backend import ServingBackend
-from splitcast.server.forecast_encoding import ForecastEncoder, encode_not_modified, get_entity_tag
-from splitcast.server.forecast_stream import EventStream
+from splitcast.server.forecast_encoding import ForecastEncoder, Selection, encode_not_modified
+from splitcast.server.forecast_formats import ResponseLayout
+from splitcast.server.forecast_stream import UNAVAILABLE, EventStream
 from splitcast.server.site_endpoints import Probe
 
 UNAVAILABLE_RESPONSE_TTL_S = 0.25  # its cause comes from the status, which is costly to build
+MAX_INLINE_BLOCK_COUNT = 16  # that a request renders itself; for more, it waits for a task
+RENDERING_SLICE_S = 0.0005
 _INVALID_QUERY = "The query is invalid"
 _NOT_SERVING = "The site is recovering and serves no forecasts"
 
@@ -27,28 +31,46 @@ class ForecastService:
     """Handles /v1/forecast, its stream and /readyz, and owns their `ForecastEncoder`."""
 
     def __init__(self, backend: ServingBackend, authorize: Callable[[Request], Grant]) -> None:
+        self.encoder = ForecastEncoder(backend.configuration.manifest)
         self._backend = backend
         self._authorize = authorize
         self._unavailable_response, self._unavailable_expiry = b"", 0.0
-        self.reload_manifest()
+        self._rendering_tasks: dict[ResponseLayout, asyncio.Task[None]] = {}
 
     def reload_manifest(self) -> None:
-        self.encoder = ForecastEncoder(self._backend.configuration.manifest)
+        if (manifest := self._backend.configuration.manifest) != self.encoder.manifest:
+            self.encoder = ForecastEncoder(manifest)
 
-    def answer_query(self, query: bytes, known_tags: bytes | None = None) -> bytes | Retry:
+    def answer_query(
+        self, query: bytes, known_tags: bytes | None = None
+    ) -> bytes | LargeResponse | Retry:
         """`known_tags` is the value of If-None-Match."""
         detectors, variant = parse_forecast_query(query) if query else (None, DEFAULT_VARIANT)
         if (forecast := self._backend.get_forecast()) is None:
-            return self._answer_without_forecast()
-        response = self.encoder.encode_response(forecast, detectors, variant)
+            return self.answer_without_forecast()
+        (encoder := self.encoder).set_forecast(forecast)
+        selection, layout = encoder.select_detectors(detectors), encoder.get_layout(variant)
         # Without its closing quote, the tag also matches one to which a proxy has appended -gzip.
-        if known_tags and (
-            (tag := get_entity_tag(response))[:-1] in known_tags or known_tags == b"*"
-        ):
-            return encode_not_modified(forecast, tag)
-        return response
+        if known_tags and (layout.entity_tag[:-1] in known_tags or known_tags == b"*"):
+            return encode_not_modified(forecast, layout.entity_tag)
+        if task := self.start_rendering(layout, selection):
+            return Retry(task)
+        return encoder.encode_response(selection, variant)
 
-    def get_forecast(self, call: ServerCall) -> bytes | Retry:
+    def start_rendering(
+        self, layout: ResponseLayout, selection: Selection
+    ) -> asyncio.Task[None] | None:
+        """Return a task to wait for, if rendering `selection` now would delay other requests."""
+        if (
+            len(selection.blocks) <= MAX_INLINE_BLOCK_COUNT
+            or len(layout.stale_blocks.intersection(selection.blocks)) <= MAX_INLINE_BLOCK_COUNT
+        ):
+            return None
+        if layout not in self._rendering_tasks:
+            self._rendering_tasks[layout] = asyncio.create_task(self._render_layout(layout))
+        return self._rendering_tasks[layout]
+
+    def get_forecast(self, call: ServerCall) -> bytes | LargeResponse | Retry:
         if call.request.headers.get(b"if-match", b"*") != b"*":  # RFC 9110, 13.1.1
             message = "If-Match cannot match the weak ETag of a forecast; use If-None-Match"
             raise HttpError(HTTPStatus.PRECONDITION_FAILED, message)
@@ -58,10 +80,10 @@ class ForecastService:
         min_interval_s = call.parse_query(forecast_schema.StreamQuery).min_interval_s
         parameters = call.request.query.split(b"&")
         query = b"&".join(each for each in parameters if not each.startswith(b"min_interval_s="))
-        if parse_forecast_query(query)[0] is not None:
-            self.answer_query(query)  # an unknown detector is a 400, and not an event
-        authorize = partial(self._authorize, call.request)
-        return EventStream(authorize, partial(self.answer_query, query), min_interval_s)
+        source = _StreamQuery(self, query)
+        if forecast := self._backend.get_forecast():
+            source.get_version(forecast)  # an unknown detector is a 400, and not an event
+        return EventStream(partial(self._authorize, call.request), source, min_interval_s)
 
     def get_readiness(self, call: ServerCall) -> object:
         if (forecast := self._backend.get_forecast()) is None:
@@ -75,7 +97,8 @@ class ForecastService:
         if self._backend.is_catching_up():
             message = "this replica has not caught up with the trainer since its start"
             raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
-        lacks_readings = forecast.latest_reading is None or np.isnan(forecast.values).all()
+        summary = forecast.content.summary
+        lacks_readings = summary.latest_reading is None or not summary.has_values
         if lacks_readings and call.get_parameters().get("exclude") != "readings":
             message = "the site has no readings to forecast from; import or post some"
             raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
@@ -103,7 +126,7 @@ class ForecastService:
                 path="/v1/forecast/stream",
                 permission="read",
                 handler=self.stream_forecasts,
-                summary="Events: `forecast` whenever its ETag changes, `unavailable` and `error`",
+                summary="Events: `forecast` whenever its content changes, `unavailable`, `error`",
                 query=forecast_schema.StreamQuery,
                 other_response_types=("text/event-stream",),
                 other_statuses={400: _INVALID_QUERY},
@@ -121,7 +144,7 @@ class ForecastService:
             ),
         ]
 
-    def _answer_without_forecast(self) -> bytes | Retry:
+    def answer_without_forecast(self) -> bytes | Retry:
         if (future := self._backend.wait_for_forecast()) is not None:
             return Retry(future)
         if monotonic() >= self._unavailable_expiry:
@@ -131,3 +154,46 @@ class ForecastService:
             self._unavailable_response = encode_error_response(error)
             self._unavailable_expiry = monotonic() + UNAVAILABLE_RESPONSE_TTL_S
         return self._unavailable_response
+
+    async def _render_layout(self, layout: ResponseLayout) -> None:
+        try:
+            slice_end = monotonic() + RENDERING_SLICE_S
+            while layout.stale_blocks:
+                layout.render_block(next(iter(layout.stale_blocks)))
+                if monotonic() > slice_end:
+                    await asyncio.sleep(0)
+                    slice_end = monotonic() + RENDERING_SLICE_S
+        finally:
+            del self._rendering_tasks[layout]
+
+
+class _StreamQuery:
+    """The `EventSource` of a stream. It resolves the query's detectors only when those change."""
+
+    __slots__ = ("_detectors", "_selection", "_service", "_unavailable_response", "_variant")
+
+    def __init__(self, service: ForecastService, query: bytes) -> None:
+        self._service = service
+        self._detectors, self._variant = parse_forecast_query(query)
+        self._selection: Selection | None = None
+
+    def get_version(self, forecast: ServedForecast | None) -> Hashable | None:
+        if forecast is None:
+            if isinstance(response := self._service.answer_without_forecast(), Retry):
+                return None
+            self._unavailable_response = response
+            return UNAVAILABLE
+        (encoder := self._service.encoder).set_forecast(forecast)
+        if (selection := self._selection) is None or selection.detectors is not encoder.detectors:
+            selection = self._selection = encoder.select_detectors(self._detectors)
+        if len(selection.blocks) > MAX_INLINE_BLOCK_COUNT and self._service.start_rendering(
+            encoder.get_layout(self._variant), selection
+        ):
+            return None
+        return encoder.get_version(selection)
+
+    def encode_data(self, forecast: ServedForecast | None) -> bytes:
+        if forecast is None:
+            return self._unavailable_response.partition(b"\r\n\r\n")[2]
+        assert self._selection is not None
+        return self._service.encoder.encode_json_body(self._selection, self._variant)

@@ -1,87 +1,126 @@
 """A forecast as JSON, CSV or GeoJSON.
 
-A layout holds one encoded entry per detector and none of the steps. So a response for any subset
-only joins entries, and a layout outlives its step for as long as the values are unchanged.
+A layout holds one encoded entry per detector and none of the steps, so a response for any subset
+only joins entries. A block's entries are rendered when a request needs them, and stay valid until
+that block changes.
 """
 
 import csv
 import io
 from abc import ABC, abstractmethod
 from collections.abc import Collection, Iterable, Sequence
-from functools import cached_property
-from operator import add
+from itertools import compress, count
+from operator import add, ne
 from time import gmtime, strftime
 from urllib.parse import quote
 
 import numpy as np
 import orjson
 from numpy.typing import NDArray
-from xxhash import xxh3_64, xxh3_64_intdigest
+from xxhash import xxh3_64_intdigest
 
+from splitcast.http.large_response import CHUNK_BYTES
 from splitcast.http.responses import JSON_CONTENT_TYPE, build_response_template
+from splitcast.ipc.forecast_content import Block, Content, decode_block, decode_detector_table
+from splitcast.ipc.shared_publication import ServedForecast
 from splitcast.region.manifest import Manifest
 from splitcast.region.table import escape_formula
-from splitcast.schema.forecast import Forecast
+from splitcast.schema.forecast import get_decimal_count
 from splitcast.schema.forecast_query import Variant
 from splitcast.schema.forecast_schema import INCLUDED_FIELDS
-from splitcast.schema.quantities import HORIZONS_MIN
+from splitcast.schema.quantities import HORIZONS_MIN, Quantity
 
 Fields = dict[str, NDArray[np.float32]]
+Frame = tuple[bytes, bytes, bytes]  # a body is `prefix + separator.join(rows) + suffix`
 
 
 class Detectors:
-    """What the layouts need of the manifest."""
+    """A content's detectors by block. A detector's key is its percent-encoded id."""
 
-    def __init__(self, manifest: Manifest, detector_ids: tuple[str, ...]) -> None:
-        self.ids = detector_ids
+    def __init__(self, manifest: Manifest, encoded_table: bytes) -> None:
+        table = decode_detector_table(encoded_table)
+        self.encoded_table = encoded_table
         self.unit = manifest.parameters.unit
         self.speed_unit = manifest.parameters.get_speed_unit()
         self.coordinates = manifest.coordinates
-        self.digest = xxh3_64_intdigest(
-            orjson.dumps([(each, manifest.coordinates.get(each)) for each in detector_ids])
-        )
-        self.quoted_ids = {each: quote(each).encode() for each in detector_ids}
-        self.json_prefixes = [b"],%b:[" % orjson.dumps(each) for each in detector_ids]
+        labels = [self.unit, self.speed_unit, *map(manifest.coordinates.get, table.ids)]
+        self.digest = xxh3_64_intdigest(encoded_table + orjson.dumps(labels))
+        self.keys = [quote(each).encode() for each in table.ids]
+        block_rows = [rows.tolist() for rows in table.list_block_rows()]
+        self.block_ids = [[table.ids[row] for row in rows] for rows in block_rows]
+        self.block_keys = [[self.keys[row] for row in rows] for rows in block_rows]
+        self.blocks_by_key = {
+            key: index for index, keys in enumerate(self.block_keys) for key in keys
+        }
 
 
 class ResponseLayout(ABC):
-    content_type: bytes
-    entries: dict[bytes, bytes]  # by percent-encoded detector id
+    """The entries of one variant. Call `set_content` first, and render the blocks that are used."""
 
-    def __init__(self, forecast: Forecast, detectors: Detectors, variant: Variant) -> None:
-        context = {
-            "origin": _format_time(forecast.origin),
-            "latest_reading": _format_time(forecast.latest_reading),
-            "unit": detectors.unit,
-            "interval_s": forecast.interval_s,
-            "horizons_min": variant.horizons,
-        }
+    content_type: bytes
+    content: Content
+    head_template: bytes  # its arguments are the body's length and the body
+
+    def __init__(self, detectors: Detectors, variant: Variant) -> None:
+        self.entries = dict.fromkeys(detectors.keys, b"")  # in the site's order
+        self.stale_blocks: set[int] = set()  # whose entries are not those of `content`
+        self._detectors, self._variant = detectors, variant
+        self._variant_name = repr(variant).encode()
+        self._blocks: Sequence[bytes] = [b""] * len(detectors.block_keys)
         self._speed_unit = (
             {"speed_unit": detectors.speed_unit} if "speed" in variant.include else {}
         )
-        context |= self._speed_unit
-        self._context = b",%b," % orjson.dumps(context)[1:-1]
-        self._flags: dict[str, list[str]] = {}  # by detector id
-        for flag, flagged_ids in forecast.detector_flags.items():
+
+    def set_content(self, content: Content, digest: int) -> None:
+        """`digest` covers everything that a response can contain, but the numbers of the steps."""
+        for index in compress(count(), map(ne, content.blocks, self._blocks)):
+            if index not in self.stale_blocks:
+                self._discard_block(index)
+        self.content, self._blocks, summary = content, content.blocks, content.summary
+        context = {
+            "origin": _format_time(summary.origin),
+            "latest_reading": _format_time(summary.latest_reading),
+            "unit": self._detectors.unit,
+            "interval_s": summary.interval_s,
+            "horizons_min": self._variant.horizons,
+        }
+        self.context = b",%b," % orjson.dumps(context | self._speed_unit)[1:-1]
+        self.entity_tag = b'"%016x"' % xxh3_64_intdigest(self._variant_name, digest)
+        header = b"ETag: W/%b\r\n" % self.entity_tag
+        self.head_template = build_response_template(content_type=self.content_type, headers=header)
+
+    def render_blocks(self, indexes: Iterable[int]) -> None:
+        if self.stale_blocks:
+            for index in self.stale_blocks.intersection(indexes):
+                self.render_block(index)
+
+    def render_block(self, index: int) -> None:
+        block = decode_block(self._blocks[index])
+        flags: dict[str, list[str]] = {}
+        for flag, flagged_ids in block.flags.items():
             for detector_id in flagged_ids:
-                self._flags.setdefault(detector_id, []).append(flag)
-        fields = _select_fields(forecast, variant)
-        # The ETag covers everything that a response can contain, but the numbers of the steps.
-        neighbors = [*forecast.neighbor_steps, forecast.mode, *forecast.missing_neighbors]
-        digest = xxh3_64(orjson.dumps([context, neighbors, self._flags]), detectors.digest)
-        for values in fields.values():
-            digest.update(values.tobytes())
-        header = b'ETag: W/"%b"\r\n' % digest.hexdigest().encode()
-        self._template = build_response_template(content_type=self.content_type, headers=header)
-        self._encode_entries(fields, detectors, variant)
+                flags.setdefault(detector_id, []).append(flag)
+        fields = _select_fields(block, self.content.summary.target, self._variant)
+        detectors = self._detectors
+        self._encode_entries(detectors.block_keys[index], detectors.block_ids[index], fields, flags)
+        self.stale_blocks.remove(index)
+
+    def encode_rows(self, keys: Collection[bytes]) -> list[bytes]:
+        """Return the part of the body for `keys` that does not depend on the steps."""
+        return list(map(self.entries.__getitem__, keys))
 
     @abstractmethod
-    def _encode_entries(self, fields: Fields, detectors: Detectors, variant: Variant) -> None:
-        """Set `entries`."""
+    def build_frame(self, forecast: ServedForecast, tags: bytes) -> Frame:
+        """`tags` is an unclosed JSON object."""
+
+    def _discard_block(self, index: int) -> None:
+        self.stale_blocks.add(index)
 
     @abstractmethod
-    def encode_response(self, forecast: Forecast, tags: bytes, keys: Collection[bytes]) -> bytes:
-        """`tags` is an unclosed JSON object, and `keys` selects from `entries`."""
+    def _encode_entries(
+        self, keys: list[bytes], ids: list[str], fields: Fields, flags: dict[str, list[str]]
+    ) -> None:
+        """Update `entries` for one block. `flags` is by detector id."""
 
 
 class JsonLayout(ResponseLayout):
@@ -89,44 +128,63 @@ class JsonLayout(ResponseLayout):
 
     content_type = JSON_CONTENT_TYPE
 
-    def _encode_entries(self, fields: Fields, detectors: Detectors, variant: Variant) -> None:
-        self._included = {}
-        for name, values in fields.items():
-            entries = map(add, detectors.json_prefixes, _format_rows(values))
-            self._included[name.encode()] = dict(
-                zip(detectors.quoted_ids.values(), entries, strict=True)
-            )
-        self.entries = self._included.pop(b"forecast")
-        self._flagged_ids = {detectors.quoted_ids[each]: each for each in self._flags}
+    def __init__(self, detectors: Detectors, variant: Variant) -> None:
+        super().__init__(detectors, variant)
+        # The entries that a response can use as they are: None if stale, or if there is a flag.
+        self.plain_entries: dict[bytes, bytes | None] = {}
+        self._prefixes: dict[bytes, list[bytes]] = {}  # of a block's entries, by its first key
+        self._included: dict[bytes, dict[bytes, bytes]] = {}  # entries by field name
+        self._flags: dict[bytes, tuple[str, list[str]] | None] = {}  # the id and its flags
 
-    def encode_response(self, forecast: Forecast, tags: bytes, keys: Collection[bytes]) -> bytes:
-        body = b'%b%b"detector_flags":%b,"forecasts":{%b]}%b}' % (
-            tags,
-            self._context,
-            self._encode_flags(keys) if self._flagged_ids else b"{}",
+    def encode_rows(self, keys: Collection[bytes]) -> list[bytes]:
+        text = b'%b"detector_flags":%b,"forecasts":{%b]}%b}' % (
+            self.context,
+            self.encode_flags(keys),
             b"".join(map(self.entries.__getitem__, keys))[2:],
             self._encode_included_fields(keys) if self._included else b"",
         )
-        return self._template % (len(body), body)
+        if len(text) <= CHUNK_BYTES:
+            return [text]
+        return [text[start : start + CHUNK_BYTES] for start in range(0, len(text), CHUNK_BYTES)]
 
-    @cached_property
-    def subset_parts(
-        self,
-    ) -> tuple[bytes, dict[bytes, bytes | None], dict[bytes, tuple[bytes, bytes]]]:
-        """The last three fields of ResponseParts."""
-        flagged = {key: (self.entries[key], self._encode_flags([key])) for key in self._flagged_ids}
-        return self._context + b'"detector_flags":', self.entries | dict.fromkeys(flagged), flagged
+    def build_frame(self, forecast: ServedForecast, tags: bytes) -> Frame:
+        return tags, b"", b""
 
-    def _encode_flags(self, quoted_ids: Iterable[bytes]) -> bytes:
-        flags: dict[str, list[str]] = {}
-        for detector_id in filter(None, map(self._flagged_ids.get, quoted_ids)):
-            for flag in self._flags[detector_id]:
-                flags.setdefault(flag, []).append(detector_id)
-        return orjson.dumps(flags)
+    def get_entry(self, key: bytes) -> bytes:
+        if (index := self._detectors.blocks_by_key[key]) in self.stale_blocks:
+            self.render_block(index)
+        return self.entries[key]
 
-    def _encode_included_fields(self, quoted_ids: Collection[bytes]) -> bytes:
+    def _discard_block(self, index: int) -> None:
+        super()._discard_block(index)
+        self.plain_entries.update(dict.fromkeys(self._detectors.block_keys[index]))
+
+    def _encode_entries(
+        self, keys: list[bytes], ids: list[str], fields: Fields, flags: dict[str, list[str]]
+    ) -> None:
+        if (prefixes := self._prefixes.get(keys[0])) is None:
+            prefixes = self._prefixes[keys[0]] = [b"],%b:[" % orjson.dumps(each) for each in ids]
+        for name, values in fields.items():
+            entries = dict(zip(keys, map(add, prefixes, _format_rows(values)), strict=True))
+            if name == "forecast":
+                self.entries.update(entries)
+                self.plain_entries.update(entries)
+            else:
+                self._included.setdefault(name.encode(), {}).update(entries)
+        self._flags.update(dict.fromkeys(keys))
+        for key, detector_id in compress(zip(keys, ids, strict=True), map(flags.get, ids)):
+            self._flags[key], self.plain_entries[key] = (detector_id, flags[detector_id]), None
+
+    def encode_flags(self, keys: Iterable[bytes]) -> bytes:
+        flagged_ids: dict[str, list[str]] = {}
+        for detector_id, flags in filter(None, map(self._flags.__getitem__, keys)):
+            for flag in flags:
+                flagged_ids.setdefault(flag, []).append(detector_id)
+        return orjson.dumps(flagged_ids)
+
+    def _encode_included_fields(self, keys: Collection[bytes]) -> bytes:
         return b"".join(
-            b',"%b":{%b]}' % (name, b"".join(map(entries.__getitem__, quoted_ids))[2:])
+            b',"%b":{%b]}' % (name, b"".join(map(entries.__getitem__, keys))[2:])
             for name, entries in self._included.items()
         )
 
@@ -145,27 +203,24 @@ class CsvLayout(ResponseLayout):
         "missing_neighbors",
     )
 
-    def _encode_entries(self, fields: Fields, detectors: Detectors, variant: Variant) -> None:
-        names, values = _build_table(fields, variant)
+    def build_frame(self, forecast: ServedForecast, tags: bytes) -> Frame:
+        summary = forecast.content.summary
+        cells = [_format_time(summary.origin) or "", self._detectors.unit, summary.site_id]
+        cells += [str(forecast.step), summary.mode]
+        cells.append(" ".join(f"{name}={step}" for name, step in forecast.neighbor_steps.items()))
+        cells += [" ".join(summary.missing_neighbors), *self._speed_unit.values()]
+        row_end = b",%b\r\n" % _join_cells(cells)
+        return self._header, row_end, row_end
+
+    def _encode_entries(
+        self, keys: list[bytes], ids: list[str], fields: Fields, flags: dict[str, list[str]]
+    ) -> None:
+        names, values = _build_table(fields, self._variant)
         columns = ["detector_id", "flags", *names, *self._TAG_COLUMNS, *self._speed_unit]
         self._header = b"%b\r\n" % _join_cells(columns)
-        self._unit = detectors.unit
-        self.entries = {
-            quoted_id: b"%b,%b"
-            % (_join_cells([each, " ".join(self._flags.get(each, ()))]), row.replace(b"null", b""))
-            for (each, quoted_id), row in zip(
-                detectors.quoted_ids.items(), _format_rows(values), strict=True
-            )
-        }
-
-    def encode_response(self, forecast: Forecast, tags: bytes, keys: Collection[bytes]) -> bytes:
-        cells = [_format_time(forecast.origin) or "", self._unit, forecast.site_id]
-        cells += [str(forecast.step), forecast.mode]
-        cells.append(" ".join(f"{name}={step}" for name, step in forecast.neighbor_steps.items()))
-        cells += [" ".join(forecast.missing_neighbors), *self._speed_unit.values()]
-        row_end = b",%b\r\n" % _join_cells(cells)
-        body = b"".join((self._header, row_end.join(map(self.entries.__getitem__, keys)), row_end))
-        return self._template % (len(body), body)
+        for key, detector_id, row in zip(keys, ids, _format_rows(values), strict=True):
+            cells = _join_cells([detector_id, " ".join(flags.get(detector_id, ()))])
+            self.entries[key] = b"%b,%b" % (cells, row.replace(b"null", b""))
 
 
 class GeoJsonLayout(ResponseLayout):
@@ -173,31 +228,24 @@ class GeoJsonLayout(ResponseLayout):
 
     content_type = b"application/geo+json"
 
-    def _encode_entries(self, fields: Fields, detectors: Detectors, variant: Variant) -> None:
-        names, values = _build_table(fields, variant)
-        self.entries = {}
+    def build_frame(self, forecast: ServedForecast, tags: bytes) -> Frame:
+        return tags + self.context + b'"type":"FeatureCollection","features":[', b",", b"]}"
+
+    def _encode_entries(
+        self, keys: list[bytes], ids: list[str], fields: Fields, flags: dict[str, list[str]]
+    ) -> None:
+        names, values = _build_table(fields, self._variant)
         values_template = "".join(f',"{name}":%b' for name in names).encode() + b"}}"
-        rows = _format_rows(values)
-        for (detector_id, quoted_id), row in zip(detectors.quoted_ids.items(), rows, strict=True):
-            point = detectors.coordinates.get(detector_id)
+        for key, detector_id, row in zip(keys, ids, _format_rows(values), strict=True):
+            point = self._detectors.coordinates.get(detector_id)
             feature = {
                 "type": "Feature",
                 "id": detector_id,
                 "geometry": point and {"type": "Point", "coordinates": point[::-1]},
-                "properties": {
-                    "detector_id": detector_id,
-                    "flags": self._flags.get(detector_id, ()),
-                },
+                "properties": {"detector_id": detector_id, "flags": flags.get(detector_id, ())},
             }
             properties = values_template % tuple(row.split(b","))
-            self.entries[quoted_id] = orjson.dumps(feature)[:-2] + properties
-
-    def encode_response(self, forecast: Forecast, tags: bytes, keys: Collection[bytes]) -> bytes:
-        text = b'"type":"FeatureCollection","features":[%b]}' % b",".join(
-            map(self.entries.__getitem__, keys)
-        )
-        body = tags + self._context + text
-        return self._template % (len(body), body)
+            self.entries[key] = orjson.dumps(feature)[:-2] + properties
 
 
 LAYOUTS: dict[str, type[ResponseLayout]] = {
@@ -211,17 +259,19 @@ def _format_time(timestamp: int | None) -> str | None:
     return None if timestamp is None else strftime("%Y-%m-%dT%H:%M:%SZ", gmtime(timestamp))
 
 
-def _select_fields(forecast: Forecast, variant: Variant) -> Fields:
+def _select_fields(block: Block, target: Quantity, variant: Variant) -> Fields:
     """Return the rounded [detector, horizon] values of the forecast and of each included field."""
-    arrays = {"forecast": forecast.values}
+    forecast = block.get_array("values")
+    assert forecast is not None
+    arrays = {"forecast": forecast}
     for inclusion in variant.include:
         for name in INCLUDED_FIELDS[inclusion]:
-            values = forecast.values if name == forecast.target else getattr(forecast, name)
-            arrays[name] = np.full_like(forecast.values, np.nan) if values is None else values
+            values = forecast if name == target else block.get_array(name)
+            arrays[name] = np.full_like(forecast, np.nan) if values is None else values
     for name, values in arrays.items():
         if variant.horizons != HORIZONS_MIN:
             values = values[:, [HORIZONS_MIN.index(horizon) for horizon in variant.horizons]]
-        arrays[name] = values.round(forecast.get_decimal_count(name))
+        arrays[name] = values.round(get_decimal_count(target, name))
     return arrays
 
 

@@ -5,9 +5,8 @@ from collections.abc import Awaitable, Callable
 from typing import Protocol
 
 from splitcast.http.request_parser import Request
-from splitcast.ipc.publication import PublicationReader
-from splitcast.ipc.tags import Tags
-from splitcast.schema.forecast import Forecast
+from splitcast.ipc.shared_publication import PublicationReader, ServedForecast
+from splitcast.ipc.shared_record import SharedRecord
 from splitcast.schema.status import SiteStatus
 from splitcast.settings.site_configuration import SiteConfiguration
 
@@ -19,12 +18,12 @@ class ForecastSource(Protocol):
     replicas. `replica.replica.Replica` overrides them all.
     """
 
-    def get_forecast(self) -> Forecast | None:
+    def get_forecast(self) -> ServedForecast | None:
         """Return the forecast that is valid now, or None while the site must not answer."""
         raise NotImplementedError
 
-    def get_tags(self) -> Tags | None:
-        """Describe the result of `get_forecast` without decoding its values."""
+    def get_record(self) -> SharedRecord:
+        """Return the record from which a `PublicationReader` gets the same forecast."""
         raise NotImplementedError
 
     def is_replicated(self) -> bool:

@@ -1,4 +1,4 @@
-"""Server-sent events: a forecast whenever its ETag changes.
+"""Server-sent events: a forecast whenever more than its steps may have changed.
 
 Each event is computed when it is written, like a response, so P3-P5 hold for it. A client that
 reads slowly skips forecasts, and never gets queued ones.
@@ -6,20 +6,24 @@ reads slowly skips forecasts, and never gets queued ones.
 
 import asyncio
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 from math import inf
 from time import monotonic
 from typing import Protocol
 
 from splitcast.http.authentication import Grant
-from splitcast.http.responses import encode_error_response, get_status_code
+from splitcast.http.responses import encode_error_response
+from splitcast.ipc.shared_publication import ServedForecast
 from splitcast.server.backend import ServingBackend
-from splitcast.server.forecast_encoding import get_entity_tag
 
-POLL_INTERVAL_S = 0.1  # of one timer for all streams, which runs only while there are any
+# One timer looks for a new content, and runs only while there are streams. A pass over many
+# streams takes long, so it must start early.
+POLL_INTERVAL_S, SHORT_POLL_INTERVAL_S = 0.1, 0.005
+MIN_SHORT_POLL_STREAM_COUNT = 256
+IDLE_PASS_INTERVAL_S = 1.0  # for heartbeats
 SLICE_S = 0.0005
-NO_CONTENT = object()  # while the site serves no forecast
+UNAVAILABLE = "unavailable"  # the content and the version while the site serves no forecast
 HEARTBEAT_INTERVAL_S = 15.0  # below the idle timeouts of common proxies
 MAX_RATE_DELAY_S = 30.0  # of an event, beyond the interval between two requests of its token
 STREAM_HEAD = (
@@ -36,42 +40,60 @@ class EventSink(Protocol):
         """Write `event`, and close the connection if `is_last`."""
 
 
+class EventSource(Protocol):
+    """The query of one stream. Its methods raise InputError once a detector is unknown."""
+
+    def get_version(self, forecast: ServedForecast | None) -> Hashable | None:
+        """Return a value that changes with the event's data, or None if that is not ready yet."""
+
+    def encode_data(self, forecast: ServedForecast | None) -> bytes:
+        """Call it directly after `get_version`."""
+
+
 @dataclass(slots=True)
 class EventStream:
     """A response that continues until the connection closes."""
 
     authorize: Callable[[], Grant]  # raises HttpError once the token is revoked or has expired
-    get_response: Callable[[], object]  # bytes, unless the forecast is about to change
+    source: EventSource
     min_interval_s: float
+    grant: Grant | None = None  # None after a change of the tokens
     content: object = None  # the last one that was compared with `version`
-    version: bytes = b""  # the ETag of the last event
+    version: Hashable = None  # of the last event
     event_time: float = -inf  # of the last forecast event
     rate_deadline: float = inf  # for the event that waits for the token's rate limit
     write_time: float = -inf
 
-    def write_due_event(self, sink: EventSink, content: object, now: float) -> None:
+    def write_due_event(self, sink: EventSink, forecast: ServedForecast | None, now: float) -> bool:
+        """Return False if a change is postponed."""
+        content = forecast.content if forecast else UNAVAILABLE
         is_due = content is not self.content and (
-            content is NO_CONTENT or now - self.event_time >= self.min_interval_s
+            forecast is None or now - self.event_time >= self.min_interval_s
         )
         is_silent = now - self.write_time >= HEARTBEAT_INTERVAL_S
-        if not ((is_due or is_silent) and sink.is_writable()):
-            return
-        try:
-            grant, event = self.authorize(), b":\n\n" if is_silent else b""
-            if is_due and isinstance(response := self.get_response(), bytes):
-                is_forecast = get_status_code(response) == 200
-                version = get_entity_tag(response) if is_forecast else b"unavailable"
-                if version == self.version:
-                    self.content, self.rate_deadline = content, inf
-                elif not is_forecast or self._charge_event(grant, now):
-                    self.content, self.version, self.rate_deadline = content, version, inf
-                    event = _encode_event(b"forecast" if is_forecast else version, response)
-        except Exception as error:
-            sink.write_event(_encode_event(b"error", encode_error_response(error)), is_last=True)
-            return
-        if event:
-            self.write_time = now
-            sink.write_event(event)
+        if (is_due or is_silent) and sink.is_writable():
+            event = b":\n\n" if is_silent else b""
+            try:
+                if (grant := self.grant) is None or grant.name:  # a named token may expire
+                    grant = self.grant = self.authorize()
+                if is_due and (version := self.source.get_version(forecast)) is not None:
+                    if version == self.version:
+                        self.content, self.rate_deadline = content, inf
+                    elif forecast is None or self._charge_event(grant, now):
+                        self.content, self.version, self.rate_deadline = content, version, inf
+                        name = b"forecast" if forecast else b"unavailable"
+                        event = b"event: %b\ndata: %b\n\n" % (
+                            name,
+                            self.source.encode_data(forecast),
+                        )
+            except Exception as error:
+                data = encode_error_response(error).partition(b"\r\n\r\n")[2]
+                sink.write_event(b"event: error\ndata: %b\n\n" % data, is_last=True)
+                return True
+            if event:
+                self.write_time = now
+                sink.write_event(event)
+        return content is self.content
 
     def _charge_event(self, grant: Grant, now: float) -> bool:
         """Return whether the rate limit permits a forecast event. Raise 429 if it is overdue."""
@@ -96,8 +118,8 @@ class StreamHub:
         self._awaited_hold: asyncio.Future[None] | None = None
         self._streams: dict[EventSink, EventStream] = {}  # by event_time, oldest first
         self._unvisited: deque[EventSink] = deque()  # of the present pass; new streams first
-        self._content = NO_CONTENT
-        self._pass_time = 0.0
+        self._pass_content: object = None  # at the start of the present pass
+        self._pass_time = 0.0  # of the next pass, unless the content changes before
         self._callback: asyncio.Handle | None = None
 
     def add_stream(self, sink: EventSink, stream: EventStream) -> None:
@@ -108,23 +130,18 @@ class StreamHub:
     def remove_stream(self, sink: EventSink) -> None:
         self._streams.pop(sink, None)
 
+    def reload_configuration(self) -> None:
+        """Verify each stream's token again, and look for a change of the manifest's labels."""
+        for stream in self._streams.values():
+            stream.grant = stream.content = None
+        self._pass_content = None
+
     def _schedule_visit(self) -> None:
         if self._callback:
             self._callback.cancel()
         self._callback = asyncio.get_running_loop().call_soon(self._visit_streams)
 
-    def _get_content(self) -> object:
-        """Return a value that changes whenever an ETag may have. Streams compare it by identity."""
-        tags = self._backend.get_tags()
-        content = (
-            (tags.content, self._backend.configuration.manifest_digest) if tags else NO_CONTENT
-        )
-        if content != self._content:
-            self._content = content
-        return self._content
-
     def _visit_streams(self) -> None:
-        content, now, loop = self._get_content(), monotonic(), asyncio.get_running_loop()
         # Like a request, a slice waits for one hold only, so constant changes cannot starve it.
         if self._awaited_hold is None and (hold := self._get_hold()):
             self._awaited_hold = hold
@@ -132,20 +149,25 @@ class StreamHub:
         if self._awaited_hold and not self._awaited_hold.done():
             return
         self._awaited_hold = None
-        if not self._unvisited and now >= self._pass_time:
+        forecast, now = self._backend.get_forecast(), monotonic()
+        content = forecast.content if forecast else UNAVAILABLE
+        if not self._unvisited and (content is not self._pass_content or now >= self._pass_time):
             self._unvisited.extend(self._streams)
-            self._pass_time = now + POLL_INTERVAL_S
-        slice_end = now + SLICE_S
-        while self._unvisited and now < slice_end:
-            if stream := self._streams.get(sink := self._unvisited.popleft()):
-                stream.write_due_event(sink, content, now)
-                if stream.event_time == now and sink in self._streams:
-                    self._streams[sink] = self._streams.pop(sink)  # shares a rate round-robin
+            self._pass_content, self._pass_time = content, now + IDLE_PASS_INTERVAL_S
+        self._run_slice(now)
+        if self._streams:
+            has_many = len(self._streams) >= MIN_SHORT_POLL_STREAM_COUNT
+            poll_interval_s = SHORT_POLL_INTERVAL_S if has_many else POLL_INTERVAL_S
+            delay_s = 0 if self._unvisited else poll_interval_s
+            self._callback = asyncio.get_running_loop().call_later(delay_s, self._visit_streams)
+
+    def _run_slice(self, now: float) -> None:
+        streams, unvisited, slice_end = self._streams, self._unvisited, now + SLICE_S
+        while unvisited and now < slice_end:
+            if stream := streams.get(sink := unvisited.popleft()):
+                # The process may have been paused since the previous event.
+                if not stream.write_due_event(sink, self._backend.get_forecast(), now):
+                    self._pass_time = min(self._pass_time, now + POLL_INTERVAL_S)
+                if stream.event_time == now and sink in streams:
+                    streams[sink] = streams.pop(sink)  # shares a rate round-robin
             now = monotonic()
-        delay_s = 0 if self._unvisited else self._pass_time - now
-        self._callback = loop.call_later(delay_s, self._visit_streams) if self._streams else None
-
-
-def _encode_event(name: bytes, response: bytes) -> bytes:
-    body = memoryview(response)[response.index(b"\r\n\r\n") + 4 :]
-    return b"".join((b"event: ", name, b"\ndata: ", body, b"\n\n"))

@@ -7,24 +7,24 @@ about a microsecond. journal/serving-fast-path.md has the gains.
 
 from collections.abc import Sequence
 from string import ascii_letters, digits
-from time import CLOCK_BOOTTIME, clock_gettime
 
-import orjson
-
+from splitcast.http.large_response import MIN_LARGE_BYTES
 from splitcast.http.limits import ApiCounters
 from splitcast.http.request_parser import MAX_FEED_BYTES, Request
 from splitcast.http.responses import add_headers, encode_date_header, get_status_code
+from splitcast.ipc.forecast_content import Content
+from splitcast.schema.forecast_query import DEFAULT_VARIANT
 from splitcast.server.backend import ServingBackend
-from splitcast.server.forecast_encoding import ResponseParts
 from splitcast.server.forecast_endpoint import ForecastService
+from splitcast.server.forecast_formats import JsonLayout
 
 MAX_CACHED_HEADS = 128  # each at most MAX_FEED_BYTES long
 DATE_TTL_S = 1.0
 MAX_SUBSET_SIZE = 16  # for the concatenation in `answer_request`, whose time is quadratic
+MAX_CACHED_SITE_SIZE = 1024  # detectors; a request for a few of more must not render them all
 LINE_END = b" HTTP/1.1\r\n"
 # The request parser accepts these bytes in a query, and passes them on unchanged.
 _QUERY_BYTES = f",-{digits}{ascii_letters}_.~%=&+:/".encode()
-_NUMBERS = [b"%d" % number for number in range(4096)]  # a lookup costs less than formatting
 
 
 class Head:
@@ -41,6 +41,7 @@ class Head:
         "_fixed_length",
         "_forecasts",
         "_known_tags",
+        "_layout",
         "_named_grant",
         "_parts",
         "_response_headers",
@@ -69,9 +70,7 @@ class Head:
         self._response_headers = response_headers
         self._suffix = LINE_END + header_block
         self._suffix_start = -len(self._suffix)
-        self._site_request = b"GET /v1/forecast" + self._suffix
-        self._content: object = None
-        self._parts: ResponseParts
+        self._content: Content | None = None
         # The responses are valid while the backend's version is this one, until the deadline.
         self._versions: Sequence[int] = (0,)
         self._version, self._deadline = -1, 0.0
@@ -81,29 +80,29 @@ class Head:
 
         The comparisons take no constant time, so the connection must have sent this head before.
         """
-        if (self._versions[0] == self._version and now < self._deadline) or self._update_steps():
+        if (self._versions[0] == self._version and now < self._deadline) or self._update_steps(now):
             if data == self._site_request:
                 self._counters.cached_request_count += 1
                 return self._site_response
             # Operators cost less than methods here, because their machine code is in the cache.
             end = self._suffix_start
             if data[end:] == self._suffix and data[:27] == b"GET /v1/forecast?detectors=":
-                keys, text, flags = data[27:end].split(b",", MAX_SUBSET_SIZE), b"]}}", b"{}"
+                keys, text = data[27:end].split(b",", MAX_SUBSET_SIZE), b"]}}"
+                other_keys: tuple[bytes, ...] = ()  # those that are stale or have a flag
                 try:  # any other query than a list of percent-encoded ids fails a lookup
                     while 0 < len(keys) <= MAX_SUBSET_SIZE:
                         if (key := keys.pop()) in keys:
                             continue
                         if (entry := self._entries[key]) is None:
-                            if flags != b"{}":
-                                break
-                            entry, flags = self._parts.flagged_entries[key]
+                            entry, other_keys = self._layout.get_entry(key), (key, *other_keys)
                         text = entry + text
                         if len(keys) == 0:
+                            flags = self._layout.encode_flags(other_keys) if other_keys else b"{}"
                             text = flags + b',"forecasts":{' + text[2:]
-                            length = _NUMBERS[self._fixed_length + len(text)]
+                            length = b"%d" % (self._fixed_length + len(text))
                             self._counters.cached_request_count += 1
                             return self._before_length + length + self._after_length + text
-                except LookupError:
+                except KeyError:
                     pass
         if self.is_cached and data.endswith(self._suffix):
             return self._answer_line(data.removesuffix(self._suffix))
@@ -112,35 +111,52 @@ class Head:
     def discard_responses(self) -> None:
         self.is_cached, self._deadline = False, 0.0
 
-    def _update_steps(self) -> bool:
+    def _update_steps(self, now: float) -> bool:
         """Put the current steps and the date into the responses, or return False."""
         if self._named_grant or self._known_tags or not self.is_cached:
             return False
-        if (tags := self._backend.get_tags()) is None:
+        if (forecast := self._backend.get_forecast()) is None:
             return False
-        now = clock_gettime(CLOCK_BOOTTIME)
-        self._versions, self._version = tags.versions, tags.version
-        if tags.content != self._content:
-            self._content, self._deadline = None, 0.0
-            forecast = self._backend.get_forecast()
-            if forecast is None or self._backend.get_tags() != tags:
-                return False
-            self._parts = self._forecasts.encoder.split_response(forecast)
-            self._entries = self._parts.entries
-        elif now < self._deadline and tags.content is self._content and tags.version < 0:
-            return True
-        self._content = tags.content
-        status_line, headers, after_length, fields, site_tail, subset_tail, _, _ = self._parts
-        fields["step"], fields["neighbor_steps"] = tags.step, tags.neighbor_steps
-        text = orjson.dumps(fields)[:-1]
-        before_length = status_line + encode_date_header() + self._response_headers + headers
-        after_length += text
+        (encoder := self._forecasts.encoder).set_forecast(forecast)
+        # Another head may have given the layout the fallback's content in between.
+        if forecast.content is not self._content or self._layout.content is not self._content:
+            self._content = forecast.content
+            self._split_response()
+        status_line, headers, after_length, subset_tail, site_tail = self._parts
+        tags = encoder.tags
+        before_length = status_line + encode_date_header() + headers
+        after_length += tags
         self._before_length, self._after_length = before_length, after_length + subset_tail
-        self._fixed_length = len(text) + len(subset_tail)
-        length = len(text) + len(site_tail)
-        self._site_response = b"%b%d%b%b" % (before_length, length, after_length, site_tail)
-        self._deadline = min(tags.expiry_time, now + DATE_TTL_S)
+        self._fixed_length = len(tags) + len(subset_tail)
+        length = b"%d" % (len(tags) + len(site_tail))
+        self._site_response = before_length + length + after_length + site_tail
+        self._versions, self._version = forecast.versions, forecast.version
+        deadline = now + DATE_TTL_S
+        self._deadline = deadline if deadline < forecast.expiry_time else forecast.expiry_time
+        if not self.is_cached:  # a signal handler has discarded the responses meanwhile
+            self._deadline = 0.0
         return True
+
+    def _split_response(self) -> None:
+        """Keep the parts of the responses that surround the date, the length and the tags."""
+        encoder = self._forecasts.encoder
+        layout = encoder.get_layout(DEFAULT_VARIANT)
+        assert isinstance(layout, JsonLayout)
+        self._layout, self._entries = layout, layout.plain_entries
+        status_line, _, rest = layout.head_template.partition(b"\r\n")
+        headers, _, after_length = rest.removesuffix(b"%b").partition(b"%d")
+        self._site_request, site_tail = b"", b""
+        if len(layout.entries) <= MAX_CACHED_SITE_SIZE:
+            rows = encoder.get_rows(encoder.select_detectors(None), DEFAULT_VARIANT)
+            if rows.byte_count < MIN_LARGE_BYTES:
+                self._site_request, site_tail = b"GET /v1/forecast" + self._suffix, b"".join(rows)
+        self._parts: tuple[bytes, ...] = (
+            status_line,
+            self._response_headers + headers,
+            after_length,
+            layout.context + b'"detector_flags":',
+            site_tail,
+        )
 
     def _answer_line(self, line: bytes) -> bytes | None:
         prefix, _, query = line.partition(b"?")

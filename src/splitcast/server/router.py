@@ -12,6 +12,7 @@ from splitcast.http.authentication import Grant, Permission, TokenVerifier
 from splitcast.http.cors import encode_cors_headers, encode_options_response
 from splitcast.http.endpoint import Endpoint, Retry, ServerCall
 from splitcast.http.job_queue import JobQueue, StartJob
+from splitcast.http.large_response import LargeResponse
 from splitcast.http.limits import ApiCounters
 from splitcast.http.openapi import build_openapi_document
 from splitcast.http.request_parser import Request
@@ -37,7 +38,7 @@ MAX_CONCURRENT_POSTS = 8  # on a replicated site, each waits for a round trip
 RATE_ERROR_DELAY_S = 0.25  # a 429 costs as much as a forecast, so a prompt one would limit nothing
 DIAGNOSTIC_PATHS = (b"/v1/status", b"/metrics")
 
-Response = bytes | asyncio.Future[bytes] | Retry | EventStream
+Response = bytes | LargeResponse | asyncio.Future[bytes] | Retry | EventStream
 
 
 class Router:
@@ -87,6 +88,7 @@ class Router:
         self._cors_origins = frozenset(settings.cors_origins)
         self._forecasts.reload_manifest()
         self.head_cache.clear()
+        self.streams.reload_configuration()
 
     def discard_jobs(self) -> None:
         for queue in self._queues.values():
@@ -121,7 +123,8 @@ class Router:
             result = endpoint.handler(ServerCall(request))
             if isinstance(result, Retry) and request.grant:
                 request.grant.return_request()
-            return result if isinstance(result, Retry | EventStream) else encode_result(result)
+            is_response = isinstance(result, (LargeResponse, Retry, EventStream))
+            return cast(Response, result) if is_response else encode_result(result)
         except Exception as error:
             return encode_error_response(error)
 

@@ -18,8 +18,7 @@ from splitcast.ipc.reconfiguration import (
     CONFIGURATION_REJECTED,
     report_failure,
 )
-from splitcast.ipc.tags import Tags
-from splitcast.schema.forecast import Forecast
+from splitcast.ipc.shared_publication import ServedForecast
 from splitcast.schema.problems import Problem, ProblemClock
 from splitcast.schema.status import SiteStatus
 from splitcast.server.configuration_loader import ConfigurationLoader
@@ -66,16 +65,11 @@ class SiteServer(ServerInterface):
         self._clock = ProblemClock(configuration.manifest.parameters.replay)
         self._posted_reading: tuple[int | None, int] = None, -1  # valid up to that version
         self._failures: dict[str, Problem] = {}  # by code
-        # A successor overwrites the last forecast, which no request may have read yet.
-        self.channel.on_disconnected = self._reader.get_publication
         self.channel.add_target(self)
         self.channel.add_target(self._posts)
 
-    def get_forecast(self) -> Forecast | None:
+    def get_forecast(self) -> ServedForecast | None:
         return self.source.get_forecast()
-
-    def get_tags(self) -> Tags | None:
-        return self.source.get_tags()
 
     def wait_for_forecast(self) -> asyncio.Future[None] | None:
         return self.source.wait_for_forecast()
@@ -95,10 +89,11 @@ class SiteServer(ServerInterface):
     def is_forecast_outdated(self) -> bool:
         if (forecast := self.get_forecast()) is None:
             return False
-        age_s = time.time() - forecast.origin
+        summary = forecast.content.summary
+        age_s = time.time() - summary.origin
         if self.configuration.manifest.parameters.replay:  # its origin follows no clock
             age_s = 0.0 if self.has_replicas() else self.get_worker_silence_s()
-        return age_s >= max(MAX_ORIGIN_AGE * forecast.interval_s, MIN_OUTDATED_AGE_S)
+        return age_s >= max(MAX_ORIGIN_AGE * summary.interval_s, MIN_OUTDATED_AGE_S)
 
     def get_status(self) -> SiteStatus:
         is_post_newer = self._supervisor.publication_record.version[0] <= self._posted_reading[1]
@@ -108,7 +103,8 @@ class SiteServer(ServerInterface):
             status.latest_reading = self._posted_reading[0]
         status = self.source.build_status(status)
         published_mode = status.mode
-        status.serving, status.mode = forecast is not None, forecast.mode if forecast else None
+        status.serving = forecast is not None
+        status.mode = forecast.content.summary.mode if forecast else None
         if forecast:
             status.step = max(status.step, forecast.step)
             status.clock_step = max(status.clock_step, forecast.step)

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from msgspec import msgpack
 
 from splitcast.ipc.publication import Publication, PublicationEncoder, encode_counters
+from splitcast.ipc.shared_publication import PublicationWriter
 from splitcast.ipc.shared_record import SharedRecord
 from splitcast.schema.status import SiteStatus
 from splitcast.system.clocks import read_monotonic
@@ -26,7 +27,8 @@ class RecordPublisher:
         self, record: SharedRecord, runtime: SiteRuntime, build_status: Callable[[], SiteStatus]
     ) -> None:
         self.refresh_time = 0.0  # by which `publish_state` must be called again
-        self._record, self._runtime, self._build_status = record, runtime, build_status
+        self._writer, self._runtime = PublicationWriter(record), runtime
+        self._build_status = build_status
         self._encoder = PublicationEncoder()
         self._status, self._status_expiry = b"", 0.0
         self._status_key: object = None
@@ -35,8 +37,7 @@ class RecordPublisher:
         """Any thread may call it."""
         self._status_expiry = 0.0
 
-    def publish_state(self) -> bytes:
-        """Return the encoded Publication."""
+    def publish_state(self) -> Publication:
         engine, network, now = self._runtime.engine, self._runtime.network, read_monotonic()
         publisher, expiry_time = engine.serving_publisher, math.inf
         forecast = publisher.get_forecast(now, time.time()) if network else None
@@ -67,12 +68,11 @@ class RecordPublisher:
             status = self._encode_status(now if network else engine, now)
             publication = Publication(status=status, publication_time=now)
         self.refresh_time = now + MAX_PUBLICATION_PERIOD_S
-        data = msgpack.encode(publication)
-        self._record.write_record(data)
+        self._writer.advance_publication(publication)
         if forecast:  # a step can be longer than an interval, so each publication is a candidate
             self._runtime.detector_flags = forecast.detector_flags
             self._runtime.record_forecast(lambda: forecast, publisher.get_fallback_forecast)
-        return data
+        return publication
 
     def _encode_status(self, key: object, now: float) -> bytes:
         if now >= self._status_expiry or key != self._status_key:

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import NamedTuple, Protocol
 
 from splitcast.ipc.channel import Channel
+from splitcast.ipc.publication import Publication
 from splitcast.ipc.shared_record import SharedRecord
 from splitcast.settings.site_configuration import SiteConfiguration
 from splitcast.storage.readings.store import ReadingStore
@@ -21,15 +22,15 @@ class StepRole(Protocol):
     def is_trainer(self) -> bool: ...
 
     def wait_for_training(
-        self, configuration: SiteConfiguration, encode_publication: Callable[[], bytes]
+        self, configuration: SiteConfiguration, publish_state: Callable[[], Publication]
     ) -> float | None:
         """Return when the trainer must call again. A follower sleeps, and gets None."""
 
     def notice_role_change(self) -> None:
         """End that sleep. Any thread may call it."""
 
-    def publish_forecast(self, epoch: int, data: bytes) -> None:
-        """Give all replicas the encoded publication `data`."""
+    def publish_forecast(self, epoch: int, publication: Publication) -> None:
+        """Give `publication` to all replicas."""
 
     def share_loss(self) -> None:
         """Give all replicas the trainer's report of lost readings. Any thread may call it."""

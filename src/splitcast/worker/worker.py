@@ -130,10 +130,10 @@ class Worker(WorkerInterface):
         maintenance.run_passes(self._failures, self._publisher.expire_status)
 
     def _publish_forecast(self) -> None:
-        data = self._publisher.publish_state()
+        publication = self._publisher.publish_state()
         role = self._backend.role
         if role and role.epoch and self._runtime.engine.serving_publisher.snapshot:
-            role.publish_forecast(role.epoch, data)
+            role.publish_forecast(role.epoch, publication)
 
     def _build_status(self) -> SiteStatus:
         status = self._runtime.get_status()

@@ -63,6 +63,7 @@ class Checker:
                 steps.append(step)
                 if replica.is_damaged and node.follower and not node.follower.has_caught_up:
                     raise ReplicationViolationError(f"{replica.name} serves before its admission")
+                assert isinstance(forecast, bytes)
                 true_expiry, has_wrong_clock = map(float, forecast.split())
                 if now < input_expiry and (
                     replica.convert_to_real_time(input_expiry) > true_expiry + 1e-9

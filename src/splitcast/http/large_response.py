@@ -1,0 +1,54 @@
+"""A response that is written in chunks, so that it neither delays other clients nor is copied."""
+
+from collections.abc import Iterator
+from itertools import count
+from typing import NamedTuple
+from weakref import WeakValueDictionary
+
+CHUNK_BYTES = 32 * 1024
+MIN_LARGE_BYTES = 2 * CHUNK_BYTES
+MAX_RETAINED_BYTES = (
+    64 << 20
+)  # of rows, which a slow reader keeps in memory after they are outdated
+
+
+class LargeResponse(NamedTuple):
+    head: bytes
+    chunks: Iterator[bytes]  # raises ConnectionAbortedError if its rows have been discarded
+
+
+class Rows(list[bytes]):
+    """The pieces of a body, which all of its readers share."""
+
+    byte_count: int
+
+
+class RowStore:
+    """Bounds the memory of the rows that are in use, by emptying the oldest."""
+
+    def __init__(self) -> None:
+        self._rows: WeakValueDictionary[int, Rows] = WeakValueDictionary()
+        self._numbers = count()
+
+    def add_rows(self, pieces: list[bytes]) -> Rows:
+        rows = Rows(pieces)
+        rows.byte_count = sum(map(len, pieces))
+        if rows.byte_count >= MIN_LARGE_BYTES:
+            retained_bytes = rows.byte_count
+            for older in reversed(list(self._rows.values())):
+                retained_bytes += older.byte_count if older else 0
+                if retained_bytes > MAX_RETAINED_BYTES:
+                    older.clear()
+            self._rows[next(self._numbers)] = rows
+        return rows
+
+
+def generate_chunks(prefix: bytes, rows: Rows, separator: bytes, suffix: bytes) -> Iterator[bytes]:
+    """Yield `prefix + separator.join(rows) + suffix`, in chunks of about CHUNK_BYTES."""
+    row_count = len(rows)
+    step = max(CHUNK_BYTES * row_count // (rows.byte_count + len(separator) * row_count), 1)
+    for start in range(0, row_count, step):
+        if not rows:
+            raise ConnectionAbortedError
+        end = suffix if start + step >= row_count else b""
+        yield (separator if start else prefix) + separator.join(rows[start : start + step]) + end
