@@ -4,7 +4,7 @@ import pytest
 
 from splitcast.errors import InputError
 from splitcast.ingest.samples.source import (
-    SourceDescription,
+    Source,
     read_saved_descriptions,
     save_description,
 )
@@ -16,8 +16,8 @@ ANNOTATION = 'id = "x"\nkind = "confirmed_level"\ndetectors = ["a"]\nstart = "20
 def test_sources_of_format_1_are_kept_and_saved_in_format_2(tmp_path):
     path = tmp_path / "sources.toml"
     path.write_text("format_version = 1\n[sources.old]\nsource_interval = 30\n")
-    save_description(tmp_path, "new", new := SourceDescription(max_delay=600))
-    expected = {"old": SourceDescription(source_interval=30), "new": new}
+    save_description(tmp_path, "new", new := Source(max_delay=600))
+    expected = {"old": Source(source_interval=30), "new": new}
     assert read_saved_descriptions(tmp_path) == expected
     assert path.read_text().startswith("format_version = 2\n")
 

@@ -46,7 +46,8 @@ def import_readings(
     """Load readings, whether or not the site is running.
 
     FILES are CSV, workbooks, JSON, .npz, SUMO loop output, or DATEX II measured data together
-    with its site table. If one file is unusable, nothing is stored. Imported readings never expire.
+    with its site table. Other XML and JSON need --mapping. If one file is unusable, nothing is
+    stored. Imported readings never expire.
     """
     yield_to_site(directory)
     configuration = load_current_configuration(directory)

@@ -11,10 +11,11 @@ import msgspec
 from msgspec import inspect
 
 from splitcast.admin.document_editing import edit_site, read_site
-from splitcast.cli.options import directory_argument
+from splitcast.cli.options import EXISTING_FILE, directory_argument
 from splitcast.errors import InputError
 from splitcast.ingest.samples import source
-from splitcast.ingest.samples.source import SourceDescription
+from splitcast.ingest.samples.mapping import read_mapping
+from splitcast.ingest.samples.source import Source, SourceDescription
 from splitcast.settings.site_configuration import read_settings
 
 PARAMETER_PREFIX = "source_field_"
@@ -32,7 +33,13 @@ def add_source_options(
             "Source description of --readings (TOML). The options of `site import` also apply."
         )
     decorators: list[Callable[[Command], Command]] = [
-        click.option("--source", metavar="SOURCE", help=help_text)
+        click.option("--source", metavar="SOURCE", help=help_text),
+        click.option(
+            "--mapping",
+            type=EXISTING_FILE,
+            hidden=hidden,
+            help="TOML file that says where XML, JSON or CSV documents have their readings.",
+        ),
     ]
     struct = inspect.type_info(SourceDescription)
     assert isinstance(struct, inspect.StructType)
@@ -72,19 +79,19 @@ def _rename_options_in_errors(taken_names: Collection[str], command: Command) ->
     return run_command
 
 
-def pop_description(
-    options: dict[str, Any], site_directory: Path | None = None
-) -> SourceDescription:
+def pop_description(options: dict[str, Any], site_directory: Path | None = None) -> Source:
     """Remove the values of add_source_options from `options`, and return their description."""
     fields = {
         name: options.pop(PARAMETER_PREFIX + name) for name in SourceDescription.__struct_fields__
     }
     if (name := options.pop("source")) is None:
-        saved = SourceDescription()
+        saved = Source()
     elif site_directory and source.NAME_PATTERN.fullmatch(name):
         saved = source.find_description(site_directory, name)
     else:
         saved = source.read_description(Path(name))
+    if mapping_path := options.pop("mapping"):
+        saved = msgspec.structs.replace(saved, mapping=read_mapping(mapping_path))
     return source.create_description(fields, saved)
 
 
@@ -101,7 +108,7 @@ def save_source(directory: Path, name: str | None, delete: bool, **options: Any)
     """
     read_settings(directory)  # fails unless it is a site directory
     description = read_site(directory, lambda files: pop_description(options.copy(), files))
-    is_given = description != SourceDescription()
+    is_given = description != Source()
     if name is None:
         if is_given or delete:
             raise click.UsageError("pass the NAME of the description")
@@ -117,7 +124,7 @@ def save_source(directory: Path, name: str | None, delete: bool, **options: Any)
         click.echo(msgspec.toml.encode(description), nl=False)
 
 
-def _save_description(name: str, options: dict[str, Any], directory: Path) -> SourceDescription:
+def _save_description(name: str, options: dict[str, Any], directory: Path) -> Source:
     description = pop_description(options.copy(), directory)
     source.save_description(directory, name, description)
     return description

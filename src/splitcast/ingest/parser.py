@@ -1,11 +1,12 @@
 """The one parser behind every command and POST /v1/readings. It tells formats apart by content.
 
 A format reads its input into a SampleSet, and all later rules are the same for every format. The
-XML, .npz and workbook modules are imported on first use, since most running sites never need them.
+modules of formats other than CSV and JSON are imported on first use, since few sites need them.
 """
 
 import codecs
 import re
+from collections.abc import Iterable
 from dataclasses import replace
 from functools import lru_cache
 from typing import IO, TYPE_CHECKING
@@ -22,8 +23,8 @@ from splitcast.ingest.samples.doubts import check_doubt
 from splitcast.ingest.samples.gaps import encode_keys
 from splitcast.ingest.samples.report import ParsedReadings
 from splitcast.ingest.samples.sample_set import ReadContext, SampleSet
-from splitcast.ingest.samples.samples import REJECTED, Samples
-from splitcast.ingest.samples.source import SourceDescription, format_option
+from splitcast.ingest.samples.samples import REJECTED, Samples, get_keys
+from splitcast.ingest.samples.source import Source, SourceDescription, format_option
 from splitcast.ingest.samples.spool import Spool, SpooledBlocks
 from splitcast.schema.quantities import UNSPECIFIED_UNIT, Quantity
 from splitcast.schema.readings import ReadingParts, sum_parts
@@ -51,27 +52,31 @@ class ReadingsParser:
     """
 
     def __init__(self, context: ReadContext) -> None:
-        self._context = context
+        self.context = context
         self.has_store = False  # whether a store can keep the parts of incomplete intervals
-        self._site_table: SiteTable = {}
+        self.site_table: SiteTable = {}
+        description = context.description
+        self.mapping = description.mapping if isinstance(description, Source) else None
         self._spool = Spool()
         self._incomplete: list[tuple[ParsedReadings, Samples]] = []
 
     def load_site_table(self, stream: IO[bytes], source: str) -> bool:
         """Keep a DATEX II site table for later inputs. Return whether `stream` has nothing else."""
         head = _peek_head(stream)
-        if not head.startswith(b"<") or not SITE_TABLE_PATTERN.search(head):
+        if self.mapping or not head.startswith(b"<") or not SITE_TABLE_PATTERN.search(head):
             return False
         from splitcast.ingest.formats.datex_site_table import read_site_table
 
-        table, has_measurements = read_site_table(stream, replace(self._context, source=source))
-        self._site_table |= table
+        table, has_measurements = read_site_table(stream, replace(self.context, source=source))
+        self.site_table |= table
         stream.seek(0)
         return not has_measurements
 
     def parse_stream(self, stream: IO[bytes], source: str, is_json: bool = False) -> ParsedReadings:
         """Parse a seekable stream. Raises InputError if it is unusable as a whole."""
-        head, context = _peek_head(stream), replace(self._context, source=source)
+        if self.mapping:
+            return self.parse_pages([stream], source)
+        head, context = _peek_head(stream), replace(self.context, source=source)
         if is_json or head.startswith((b"{", b"[{")):
             sample_set = read_json(stream, context)
         elif source.lower().endswith((".npz", ".npz.gz")):
@@ -81,7 +86,7 @@ class ReadingsParser:
         elif head.startswith(b"<"):
             from splitcast.ingest.formats.xml_formats import read_xml
 
-            sample_set = read_xml(stream, context, self._site_table)
+            sample_set = read_xml(stream, context, self.site_table)
         elif head.startswith(WORKBOOK_SIGNATURES):
             if context.max_cell_count:
                 raise InputError(
@@ -94,6 +99,14 @@ class ReadingsParser:
         else:
             sample_set = read_csv(stream, context)
         return check_doubt(self._convert_samples(sample_set), context)
+
+    def parse_pages(self, streams: Iterable[IO[bytes]], source: str) -> ParsedReadings:
+        """Parse the documents in `streams` as one input, by the source's mapping."""
+        from splitcast.ingest.formats.mapped_format import read_mapped
+
+        assert self.mapping
+        context = replace(self.context, source=source)
+        return self._convert_samples(read_mapped(streams, self.mapping, context))
 
     def sum_remaining_parts(self) -> None:
         """Sum the finer readings that span several inputs, and reject the incomplete rest.
@@ -118,7 +131,7 @@ class ReadingsParser:
         is_rejected = np.zeros(len(samples), np.bool_)
         for _, remaining in self._incomplete:
             is_rejected[remaining["row"]] = True
-        is_pending = self.has_store and self._context.description.source_interval
+        is_pending = self.has_store and (self.context.description.source_interval or self.mapping)
         self._incomplete, position = [], 0
         for result, samples in incomplete:
             mask, position = is_rejected[position:][: len(samples)], position + len(samples)
@@ -145,7 +158,7 @@ class ReadingsParser:
             else:
                 period_s = periods.find_file_period(sample_set, interval_s, target)
         validation.infer_occupancy_unit(sample_set, period_s)
-        detectors = context.detectors
+        detectors, lanes = context.detectors, sample_set.lanes
         result = ParsedReadings(
             context.source, target, interval_s, detectors.known_ids, facts, sample_set.findings
         )
@@ -157,13 +170,15 @@ class ReadingsParser:
                 samples = samples[samples["period_s"] != REJECTED]
                 stated_count = np.count_nonzero(samples["period_s"])
             returns_parts = max_cell_count and (stated_period_s or stated_count == len(samples))
+            posted = lanes.restore_detectors(samples) if lanes and max_cell_count else samples
             if max_cell_count and not stated_period_s:
-                result.posted_rows.add_unstated(samples, interval_s, sample_set.is_end_time)
+                result.posted_rows.add_unstated(posted, interval_s, sample_set.is_end_time)
             if max_cell_count and (stated_period_s or stated_count):
                 is_stated = samples["period_s"] >= (not stated_period_s)
-                result.posted_rows.stated_detectors.append(samples["detector"][is_stated])
+                result.posted_rows.stated_detectors.append(posted["detector"][is_stated])
             samples["period_s"] = np.where(samples["period_s"], samples["period_s"], period_s)
             samples = validation.align_samples(samples, sample_set, interval_s)
+            unchecked_keys = get_keys(samples if lanes else samples[:0])
             samples = validation.clean_values(samples, sample_set, target)
             result.accepted_count += len(samples)
             interval_count += int(np.maximum(samples["period_s"] // interval_s, 1).sum())
@@ -172,8 +187,12 @@ class ReadingsParser:
                     f"{context.source} covers more than {max_cell_count:,} intervals; "
                     "split it or use `splitcast site import`"
                 )
+            samples = duplicates.merge_samples(samples)
+            if lanes and len(samples):
+                samples, rejected_count = lanes.sum_lanes(samples, unchecked_keys, result.findings)
+                result.accepted_count -= rejected_count
             if len(samples):
-                self._add_blocks(result, duplicates.merge_samples(samples), bool(returns_parts))
+                self._add_blocks(result, samples, bool(returns_parts))
         duplicates.check_conflicts(sample_set)
         result.duplicate_count = duplicates.count
         result.has_unconverted_speeds = (
@@ -203,7 +222,7 @@ class ReadingsParser:
     def _add_blocks(self, result: ParsedReadings, samples: Samples, returns_parts: bool) -> None:
         """Add sorted `samples` to `result`. Finer ones are summed, unless `returns_parts`."""
         interval_s, periods_s = result.interval_s, samples["period_s"]
-        detector_ids = self._context.detectors.detector_ids
+        detector_ids = self.context.detectors.detector_ids
         is_uniform = not np.count_nonzero(periods_s != periods_s[0])
         for period_s in (periods_s[:1] if is_uniform else np.unique(periods_s)).tolist():
             selected = samples if is_uniform else samples[periods_s == period_s]

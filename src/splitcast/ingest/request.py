@@ -13,6 +13,7 @@ from splitcast.errors import InputError
 from splitcast.ingest.parser import create_site_parser
 from splitcast.ingest.samples.report import ParsedReadings
 from splitcast.ingest.samples.source import (
+    Source,
     SourceDescription,
     create_description,
     read_saved_descriptions,
@@ -49,7 +50,7 @@ def parse_readings_request(
         dry_run = msgspec.convert(fields.pop("dry_run", False), bool, strict=False)
     except msgspec.ValidationError as error:
         raise InputError("dry_run must be true or false") from error
-    saved = SourceDescription()
+    saved = Source()
     if name is not None:
         saved = select_description(configuration.read_document(read_saved_descriptions), name)
     if not saved.encoding and (charset := re.search(r'(?i);\s*charset="?([\w-]+)', content_type)):

@@ -2,7 +2,8 @@
 
 import math
 from statistics import fmean
-from xml.etree.ElementTree import Element
+
+from lxml import etree
 
 from splitcast.ingest.formats.datex_site_table import (
     ANY_LENGTH,
@@ -12,6 +13,7 @@ from splitcast.ingest.formats.datex_site_table import (
     parse_lengths,
 )
 from splitcast.ingest.formats.xml_elements import Record, check_period, join_text, parse_float
+from splitcast.ingest.formats.xml_stream import Element
 from splitcast.ingest.samples.cells import quote_text
 from splitcast.ingest.samples.sample_set import SampleSet
 from splitcast.ingest.samples.samples import QUANTITIES
@@ -30,13 +32,16 @@ FAULT_TAGS = ("measurementEquipmentFault", "physicalQuantityFault")
 TRUE_TEXTS = ("true", "1")
 TIME_POSITIONS = {"middleTime": 0.5, "endTime": 1}  # DATEX II 3: the share of the period before it
 MAX_SKIPPED_NAME_COUNT = 100
+_EMPTY_ELEMENT = etree.Element("empty")
 
 
 def parse_site_measurements(
     element: Element, site_table: SiteTable, sample_set: SampleSet, error_codes: set[float]
 ) -> Record:
     """Combine the lanes of a <siteMeasurements>. Raise ValueError if the record is unusable."""
-    reference = next((item.attrib for item in element.iter("measurementSiteReference")), {})
+    reference: dict[str, str] = next(
+        (item.attrib for item in element.iter("measurementSiteReference")), {}
+    )
     detector_id = reference.get("id", "")
     name, site = f"measurement site {quote_text(detector_id)}", site_table.get(detector_id)
     if site is None or not site.flow_periods:
@@ -181,7 +186,7 @@ class _MeasuredValues:
 
     def _parse_span(self, index: str, period: str | None) -> tuple[str, float]:
         """Return the time and the period at `index`. A timeMeaning describes only its own time."""
-        sample_set, basic_data = self._sample_set, self._basic_data.get(index, Element(""))
+        sample_set, basic_data = self._sample_set, self._basic_data.get(index, _EMPTY_ELEMENT)
         parser, own = sample_set.time_parser, basic_data.find("measurementOrCalculationTime")
         default = None if _get_time(own) else self._default_time
         elements = [item for item in (own, default) if item is not None]

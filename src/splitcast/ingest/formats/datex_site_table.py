@@ -4,10 +4,16 @@ import math
 from collections import defaultdict
 from itertools import chain, combinations, pairwise
 from typing import IO, NamedTuple
-from xml.etree.ElementTree import Element
 
 from splitcast.errors import InputError
-from splitcast.ingest.formats.xml_elements import iterate_records, join_text, parse_float
+from splitcast.ingest.formats.xml_elements import (
+    get_name,
+    iterate_records,
+    join_text,
+    parse_float,
+    prepare_record,
+)
+from splitcast.ingest.formats.xml_stream import Element
 from splitcast.ingest.samples.sample_set import ReadContext
 
 ALL_LANES = "allLanesCompleteCarriageway"
@@ -29,7 +35,7 @@ class MeasurementSite(NamedTuple):
     methods: dict[str, str]  # of the indexes whose computationMethod is not PERIOD_AVERAGE
 
 
-SiteTable = dict[str, MeasurementSite]
+SiteTable = dict[str, MeasurementSite | None]  # None for another operator's measurement site
 _Lanes = frozenset[str]  # those that an index covers; empty if the table does not name them
 
 
@@ -42,14 +48,18 @@ class _Entry(NamedTuple):
 
 def read_site_table(stream: IO[bytes], context: ReadContext) -> tuple[SiteTable, bool]:
     """Return the table, and whether the document has measured data too."""
-    table, has_measurements = {}, False
+    table: SiteTable = {}
+    has_measurements = False
     tags = {"measurementSiteRecord", "measurementSite", "siteMeasurements"}
     try:
         for record in iterate_records(stream, tags, context):
-            if record.tag == "siteMeasurements":
+            if get_name(record) == "siteMeasurements":
                 has_measurements = True
+            elif context.detectors.accepts_id(site_id := record.get("id", "")):
+                prepare_record(record, context)
+                table[site_id] = _parse_site(record)
             else:
-                table[record.get("id", "")] = _parse_site(record)
+                table[site_id] = None
         return table, has_measurements
     except ValueError as error:
         raise InputError(f"{context.source}: {error}") from error

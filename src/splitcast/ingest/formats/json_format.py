@@ -107,14 +107,19 @@ def _find_outer_notes(outer: dict[str, Any]) -> Iterator[str]:
                 yield f"{key}: {text}"
 
 
-def _load_document(stream: IO[bytes], context: ReadContext) -> dict[str, Any]:
-    content, source, texts = stream.read(), context.source, dict[str, str]()
-    # Checked before decoding, which holds the GIL and expands `{}` to over 60 bytes.
-    container_count = content.count(b"{") + content.count(b"[")
+def check_json_size(content: bytes, context: ReadContext) -> int:
+    """Return the number of containers. Decoding holds the GIL, and expands `{}` to 60 bytes."""
+    source, container_count = context.source, content.count(b"{") + content.count(b"[")
     if not context.max_cell_count:
         check_memory(source, container_count * BYTES_PER_OBJECT)
     elif content.count(b",") + CELLS_PER_CONTAINER * container_count > context.max_cell_count:
         raise InputError(f"{source} has too many JSON values; split it into smaller requests")
+    return container_count
+
+
+def _load_document(stream: IO[bytes], context: ReadContext) -> dict[str, Any]:
+    content, source, texts = stream.read(), context.source, dict[str, str]()
+    container_count = check_json_size(content, context)
 
     def share_texts(row: dict[str, Any]) -> dict[str, Any]:
         return {key: texts.setdefault(x, x) if type(x) is str else x for key, x in row.items()}

@@ -4,7 +4,6 @@ import math
 from collections.abc import Iterator
 from itertools import islice
 from typing import IO
-from xml.etree.ElementTree import Element
 
 import numpy as np
 
@@ -14,15 +13,18 @@ from splitcast.ingest.formats.datex_site_table import SiteTable
 from splitcast.ingest.formats.xml_elements import (
     Record,
     check_period,
+    get_name,
     iterate_records,
     join_text,
     parse_float,
+    prepare_record,
 )
+from splitcast.ingest.formats.xml_stream import Element
 from splitcast.ingest.samples.cells import encode_column
 from splitcast.ingest.samples.sample_set import ReadContext, SampleSet
 from splitcast.ingest.samples.samples import ERROR_CODES, QUANTITIES, InputFacts, create_samples
 from splitcast.ingest.samples.source import format_option, split_list
-from splitcast.ingest.samples.timestamps import TimeParser
+from splitcast.ingest.samples.timestamps import ANY_TIME, TimeParser
 from splitcast.schema.quantities import Quantity
 from splitcast.schema.time_grid import DAY_S
 
@@ -66,20 +68,33 @@ def _iterate_records(
     error_codes = {*ERROR_CODES, *context.description.get_error_codes()}
     for element in iterate_records(stream, RECORD_TAGS, context):
         try:
-            if element.tag == "informationStatus":
+            if (name := get_name(element)) == "informationStatus":
                 _check_information_status(join_text(element), context)
-            elif element.tag == "interval":
+            elif name == "interval":
                 start = start or _parse_start(source, context.description.start, parser)
                 yield _parse_sumo_interval(element, start, error_codes)
             elif table:
-                yield parse_site_measurements(element, table, sample_set, error_codes)
+                yield _parse_own_site(element, table, sample_set, error_codes)
             else:
                 raise InputError(
                     f"{source} is DATEX II measured data, which needs its measurement site table; "
-                    "pass the table as another file, or as another part of a multipart request"
+                    "pass the table as another file, as another part of a multipart request or as "
+                    "--table-url, or use a mapping"
                 )
         except (ValueError, OverflowError) as error:
             yield Record(error=str(error))
+
+
+def _parse_own_site(
+    element: Element, table: SiteTable, sample_set: SampleSet, error_codes: set[float]
+) -> Record:
+    """Of another operator's measurement site, only the id is read."""
+    reference = next(element.iter("{*}measurementSiteReference"), None)
+    site_id = "" if reference is None else reference.get("id", "")
+    if site_id and not sample_set.context.detectors.accepts_id(site_id):
+        return Record(site_id, ANY_TIME)
+    prepare_record(element, sample_set.context)
+    return parse_site_measurements(element, table, sample_set, error_codes)
 
 
 def _check_information_status(status: str, context: ReadContext) -> None:

@@ -72,15 +72,20 @@ def _allows_corrections(facts: InputFacts) -> bool:
     Duplicates.check_conflicts refuses a column such as `lane` unless it is constant per detector.
     """
     roles = (dict(match_roles(label[:MAX_LABEL_LENGTH])) for label in facts.ignored_columns)
+    if facts.is_mapped:
+        return False
     return has_api_names(facts) and (
         not facts.has_unread_columns or all("subdivision" in item for item in roles)
     )
 
 
 def _describe_remedy(sample_set: SampleSet) -> str:
+    if sample_set.facts.is_mapped:
+        return "if they are lanes or classes, set the mapping's lane, or select one with where"
     column = sample_set.findings.subdivision_column or "LANE"
     return (
-        "if they are lanes, directions or vehicle classes, sum them, or make each a detector and "
+        "if they are lanes, directions or vehicle classes, sum them with "
+        f"{format_option('lane_column', column)}, or make each a detector and "
         f"set {format_option('detector_column', f'ID,{column}')}; send corrections in a separate "
         "input"
     )

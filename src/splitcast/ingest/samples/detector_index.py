@@ -31,6 +31,10 @@ class DetectorIndex:
         """By index: known_ids, and the other valid ids that have occurred."""
         return list(self._indexes)
 
+    def accepts_id(self, text: str) -> bool:
+        """Return whether `text` is a valid id, without adding it to `detector_ids`."""
+        return self._accepts_any or self.get_index(text) != UNKNOWN_DETECTOR
+
     def get_index(self, text: str) -> int:
         if text in self._indexes and text[:1] != "'":
             return self._indexes[text]

@@ -139,7 +139,7 @@ def _select_period(sample_set: SampleSet, spacing: Spacing, interval_s: int) -> 
 
 def _count_rows(sample_set: SampleSet, interval_s: int, step_s: int = 1) -> NDArray[np.int64]:
     """Return [2, detector]: the rows on the grid, and those off it by a multiple of `step_s`."""
-    counts = np.zeros((2, len(sample_set.context.detectors.detector_ids)), np.int64)
+    counts = np.zeros((2, sample_set.count_series()), np.int64)
     for samples in _iterate_unstated(sample_set):
         remainders = compute_remainders(samples["timestamp"], interval_s, sample_set.is_end_time)
         masks = remainders == 0, (remainders > 0) & (remainders % step_s == 0)
@@ -148,7 +148,7 @@ def _count_rows(sample_set: SampleSet, interval_s: int, step_s: int = 1) -> NDAr
 
 
 def _measure_spacing(sample_set: SampleSet) -> Spacing:
-    return Spacing(_iterate_unstated(sample_set), len(sample_set.context.detectors.detector_ids))
+    return Spacing(_iterate_unstated(sample_set), sample_set.count_series())
 
 
 def _omit_empty_rows(sample_set: SampleSet, spacing: Spacing, target: Quantity) -> Spacing:
@@ -156,7 +156,7 @@ def _omit_empty_rows(sample_set: SampleSet, spacing: Spacing, target: Quantity) 
     if not any(np.isnan(samples[target]).any() for samples in _iterate_unstated(sample_set)):
         return spacing
     windows = (samples[~np.isnan(samples[target])] for samples in _iterate_unstated(sample_set))
-    return Spacing(windows, len(sample_set.context.detectors.detector_ids))
+    return Spacing(windows, sample_set.count_series())
 
 
 def _iterate_unstated(sample_set: SampleSet) -> Iterator[Samples]:
@@ -166,7 +166,7 @@ def _iterate_unstated(sample_set: SampleSet) -> Iterator[Samples]:
 
 
 def _describe_run(sample_set: SampleSet, run: Gaps) -> str:
-    detector_id = sample_set.context.detectors.detector_ids[int(run["detector"])]
+    detector_id = sample_set.get_detector_id(int(run["detector"]))
     return (
         f"from {format_timestamp(int(run['start']))} the readings of detector "
         f"{quote_text(detector_id)} are {run['seconds']} s apart"

@@ -19,6 +19,7 @@ from splitcast.ingest.samples.daylight_saving import UNDETERMINED, RepeatedRows,
 from splitcast.ingest.samples.detector_index import UNKNOWN_DETECTOR, DetectorIndex
 from splitcast.ingest.samples.evidence import Evidence
 from splitcast.ingest.samples.gaps import encode_keys
+from splitcast.ingest.samples.lanes import Lanes
 from splitcast.ingest.samples.samples import (
     REJECTED,
     SAMPLE_TYPE,
@@ -95,6 +96,7 @@ class SampleSet:
         self.sample_count = 0  # including the rejected ones
         self.unplaced_count = 0  # samples with either an unreadable time or an empty id
         self.context = context
+        self.lanes: Lanes | None = None  # if it is set, each sample's detector is a series of it
         self._unspooled: list[Samples] = []  # at most a window, so a live request needs no spool
         self._runs: list[_Run] = []
         self._repeated_hours: list[tuple[Samples, NDArray[np.int64]]] = []  # with the second pass
@@ -105,13 +107,32 @@ class SampleSet:
     def _spool(self) -> Spool:
         return Spool()
 
-    def add_samples(self, samples: Samples, detectors: Column, times: Column | None) -> None:
-        """Add a batch. Without `times`, its timestamps are already Unix seconds."""
+    def count_series(self) -> int:
+        """Return the upper bound of Samples["detector"]."""
+        return len(self.context.detectors.detector_ids if self.lanes is None else self.lanes)
+
+    def get_detector_id(self, series: int) -> str:
+        index = series if self.lanes is None else int(self.lanes.list_detectors()[series])
+        return self.context.detectors.detector_ids[index]
+
+    def add_samples(
+        self,
+        samples: Samples,
+        detectors: Column,
+        times: Column | None,
+        series: NDArray[np.int32] | None = None,
+    ) -> None:
+        """Add a batch. Without `times`, its timestamps are already Unix seconds.
+
+        An input with `lanes` passes the `series` of each sample.
+        """
         self.sample_count += len(samples)
         if "occupancy" in self.facts.quantities:
             values = samples["occupancy"][(samples["occupancy"] > 0) & (samples["period_s"] >= 0)]
             self.occupancy_counts += [np.count_nonzero(values <= limit) for limit in (1, 100)]
-        samples["detector"] = detectors.map_texts(self.context.detectors.get_index, np.int32)
+        if series is None:
+            series = detectors.map_texts(self.context.detectors.get_index, np.int32)
+        samples["detector"] = series
         is_valid, repeated_times = np.ones(len(samples), np.bool_), None
         if times is not None:
             first, second, periods = self.time_parser.parse_texts(times.texts)
@@ -260,7 +281,7 @@ class SampleSet:
         self._repeated_hours = []
         context = self.context
         # Without a stated period, a detector's rows cover at most the grid that they lie on.
-        grids = np.full(len(context.detectors.detector_ids), context.interval_s or HOUR_S, np.int64)
+        grids = np.full(self.count_series(), context.interval_s or HOUR_S, np.int64)
         np.gcd.at(grids, samples["detector"], samples["timestamp"])
         period_s = context.description.source_interval or self.facts.period_s
         periods = np.where(
@@ -303,7 +324,7 @@ class SampleSet:
         context = self.context
         if context.description.max_delay is None:
             return np.full(len(samples), np.inf)
-        oldest = np.full(len(context.detectors.detector_ids), context.now)
+        oldest = np.full(self.count_series(), context.now)
         for window in self.iterate_windows():
             np.minimum.at(oldest, window["detector"], window["timestamp"])
         delays = context.now - oldest[samples["detector"]] - periods * (not self.is_end_time)

@@ -11,12 +11,15 @@ from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 import msgspec
 from msgspec import Meta
+from msgspec.structs import asdict, replace
 
 from splitcast.errors import InputError
+from splitcast.ingest.samples.mapping import FeedMapping
+from splitcast.ingest.samples.pull_settings import PullSettings
 from splitcast.region.documents import get_document_directory
 from splitcast.schema.quantities import Quantity
 from splitcast.settings.site_configuration import SOURCES_FILE
-from splitcast.system.files import read_toml, write_toml
+from splitcast.system.files import PRIVATE_MODE, read_toml, write_toml
 
 SOURCE_VERSION = 2
 MAX_PERIOD_S = 86_400
@@ -55,6 +58,9 @@ class SourceDescription(
     ] = None
     id_separator: Annotated[
         str | None, _describe("Text between the parts of an id; default that of the site's ids.")
+    ] = None
+    lane_column: Annotated[
+        str | None, _describe("Columns A,B with the lane or class; a detector's rows are summed.")
     ] = None
     timestamp_column: Annotated[
         str | None, _describe("Column with the time, or YEAR,MONTH,DAY,HOUR[,MINUTE[,SECOND]].")
@@ -157,37 +163,43 @@ class SourceDescription(
         return tuple(map(float, split_list(self.error_codes)))
 
 
+class Source(SourceDescription, frozen=True, kw_only=True):
+    """A description with the settings that cannot be query parameters."""
+
+    mapping: FeedMapping | None = None
+    pull: PullSettings | None = None
+
+
 class _SavedDescriptions(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     format_version: int = SOURCE_VERSION
-    sources: dict[str, SourceDescription]
+    sources: dict[str, Source]
 
 
-def create_description(fields: Mapping[str, object], saved: SourceDescription) -> SourceDescription:
+def create_description(fields: Mapping[str, object], saved: Source) -> Source:
     """Return `saved`, overridden by the `fields` that are not None."""
-    values = msgspec.to_builtins(saved)
+    values = {name: getattr(saved, name) for name in SourceDescription.__struct_fields__}
     values |= {name: value for name, value in fields.items() if value is not None}
     try:
-        return msgspec.convert(values, SourceDescription, strict=False)
+        description = msgspec.convert(values, SourceDescription, strict=False)
+        return replace(saved, **asdict(description))
     except msgspec.ValidationError as error:
         raise InputError(f"invalid option: {error!s:.300}") from error
 
 
-def read_description(path: Path) -> SourceDescription:
-    return read_toml(path, SourceDescription, SOURCE_VERSION)
+def read_description(path: Path) -> Source:
+    return read_toml(path, Source, SOURCE_VERSION)
 
 
-def read_saved_descriptions(site_directory: Path) -> dict[str, SourceDescription]:
+def read_saved_descriptions(site_directory: Path) -> dict[str, Source]:
     path = get_document_directory(site_directory) / SOURCES_FILE
     return read_toml(path, _SavedDescriptions, SOURCE_VERSION).sources if path.exists() else {}
 
 
-def find_description(site_directory: Path, name: str) -> SourceDescription:
+def find_description(site_directory: Path, name: str) -> Source:
     return select_description(read_saved_descriptions(site_directory), name)
 
 
-def select_description(
-    descriptions: Mapping[str, SourceDescription], name: str
-) -> SourceDescription:
+def select_description(descriptions: Mapping[str, Source], name: str) -> Source:
     if name not in descriptions:
         raise InputError(
             f"source {name!r:.80} is not among the saved {list(descriptions)}; save it with "
@@ -196,15 +208,13 @@ def select_description(
     return descriptions[name]
 
 
-def save_description(
-    site_directory: Path, name: str, description: SourceDescription | None
-) -> None:
+def save_description(site_directory: Path, name: str, description: Source | None) -> None:
     """Replace the description `name`. None deletes it."""
     if not NAME_PATTERN.fullmatch(name):
         raise InputError(f"source {name!r:.80} must be 1 to 64 letters, digits, '-' or '_'")
     descriptions = {**read_saved_descriptions(site_directory), name: description}
     sources = {key: value for key, value in descriptions.items() if value is not None}
-    write_toml(site_directory / SOURCES_FILE, _SavedDescriptions(sources=sources))
+    write_toml(site_directory / SOURCES_FILE, _SavedDescriptions(sources=sources), PRIVATE_MODE)
 
 
 def split_list(text: str | None) -> list[str]:

@@ -25,6 +25,7 @@ EPOCH = datetime(1970, 1, 1)
 SPREADSHEET_EPOCH_DAY = -25_569  # 1899-12-30
 UNIT_SECONDS = {"seconds": 1, "minutes": 60, "hours": 3600, "days": DAY_S}
 INVALID_TIME = -(1 << 40)
+ANY_TIME = "0000000000"  # for a record of an unknown detector, whose time is not read
 MAX_CACHED_PARTS = 10_000
 ZONE_SEPARATOR = "\0"  # between a time and the zone that its row states
 # The dates that databases and spreadsheets give to a time of day.

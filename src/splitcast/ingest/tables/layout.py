@@ -39,6 +39,9 @@ class Layout:
     value_columns: dict[Quantity, list[int]] = field(default_factory=dict)
     column_times: list[str] = field(default_factory=list)  # of a daily table's value columns
     id_columns: list[int] = field(default_factory=list)
+    lane_columns: list[int] = field(
+        default_factory=list
+    )  # the rows that they tell apart are summed
     column_ids: list[str] = field(default_factory=list)  # per value column; follows id_columns
     id_separator: str = ""
     quality_columns: dict[int, QualityColumn] = field(default_factory=dict)
@@ -55,6 +58,7 @@ class Layout:
         """Return the columns that are read. The first one is never empty in a valid row."""
         roles = {"time": self.time.list_columns(), "detector": self.id_columns}
         roles.update(self.value_columns.items())
+        roles["lane"] = self.lane_columns
         roles["zone"] = [] if self.time.zone is None else [self.time.zone]
         return roles | {"quality": list(self.quality_columns), "unit": list(self.unit_columns)}
 
@@ -109,6 +113,7 @@ def find_layout(header: Header) -> Layout:
         subject = QUANTITY_WORDS.get(normalize_label(header.labels[index]).partition("_")[0])
         if subjects := tuple(name for name in facts.quantities if subject in (None, name)):
             layout.unit_columns[index] = subjects
+    layout.lane_columns = header.match_role("lane") if header.is_stated("lane") else []
     roles = layout.get_roles()
     facts.read_columns = {
         role: [cells[key] for key in keys] for role, keys in roles.items() if keys
@@ -146,6 +151,7 @@ def _find_wide_columns(layout: Layout, header: Header, own_columns: dict[int, st
     detector = header.description.detector
     skipped = {*layout.list_columns(), *header.ignored_indexes}
     skipped.update(*map(header.match_role, ("total", "unit", "zone")))
+    skipped.update(header.match_role("lane") if header.is_stated("lane") else ())
     indexes = [index for index, name in enumerate(header.cells) if name and index not in skipped]
     layout.quality_columns = find_quality_columns(header, indexes)
     row_labels = [item.label for item in layout.quality_columns.values() if item.subject is None]

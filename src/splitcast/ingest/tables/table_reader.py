@@ -18,6 +18,7 @@ from splitcast.ingest.samples.cells import (
     tile_column,
 )
 from splitcast.ingest.samples.evidence import Evidence
+from splitcast.ingest.samples.lanes import Lanes
 from splitcast.ingest.samples.numbers import NumberParser
 from splitcast.ingest.samples.sample_set import ReadContext, SampleSet
 from splitcast.ingest.samples.samples import LITERAL_TEXTS, REJECTED, Message, create_samples
@@ -100,6 +101,8 @@ class _TableReader:
     ) -> None:
         self._units, has_end_column = units, layout.time.end is not None
         self.sample_set = SampleSet(context, layout.facts, evidence, layout.zone, has_end_column)
+        if layout.lane_columns:
+            self.sample_set.lanes = Lanes(context.detectors)
         self._layout, self._context, self._evidence = layout, context, evidence
         self.notes = Notes(layout, context, evidence, self.sample_set)
         self._findings = self.sample_set.findings
@@ -161,16 +164,20 @@ class _TableReader:
             for pair in combine_columns(detectors, cells, "{}\0{}".format).texts:
                 if self._subdivisions.setdefault((index, pair.partition("\0")[0]), pair) != pair:
                     self._findings.subdivision_column = label
+        series = None
+        if self.sample_set.lanes is not None:
+            lanes = join_columns(batch, layout.lane_columns, "{}\0{}".format).repeat_cells(width)
+            series = self.sample_set.lanes.index_series(detectors, lanes)
         if np.count_nonzero(self._is_rejected):
             is_rejected = self._is_rejected.ravel()
             is_kept = ~is_rejected | (samples["period_s"] == 0)
             samples["period_s"][is_rejected] = REJECTED
-            samples = samples[is_kept]
+            samples, series = samples[is_kept], None if series is None else series[is_kept]
             times, detectors = (
                 Column(texts, codes[is_kept]) for texts, codes in (times, detectors)
             )
         del self._samples  # otherwise this batch would stay in memory beside the next
-        self.sample_set.add_samples(samples, detectors, times)
+        self.sample_set.add_samples(samples, detectors, times, series)
         if DAY_S in (clocks := self._get_clocks()) and len(clocks) > 1:
             self._evidence.add_proof("time_position", "end", "24:00")
 

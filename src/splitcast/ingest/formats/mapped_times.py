@@ -1,0 +1,53 @@
+"""Converts the times of a mapping's records to text that the common TimeParser reads."""
+
+import re
+from contextlib import suppress
+from datetime import UTC, datetime, timedelta, tzinfo
+
+from splitcast.ingest.samples.cells import quote_text
+from splitcast.ingest.samples.mapping import FeedMapping, list_texts
+from splitcast.ingest.samples.timestamps import TimeParser
+
+ABBREVIATION_PATTERN = re.compile(r"\b[A-Z]{3,5}\b")
+EXCESS_DIGITS_PATTERN = re.compile(r"(?<=\.\d{6})\d+")  # %f reads at most microseconds
+
+
+def convert_time(text: str, period_s: int, mapping: FeedMapping, parser: TimeParser) -> str:
+    """Apply time_format, and move an unaligned time to the start of its period.
+
+    Raise ValueError or OverflowError if that is impossible.
+    """
+    if formats := list_texts(mapping.time_format):
+        moment = _parse_formatted_time(text, formats, parser.zone)
+        if mapping.midnight == "end" and moment.time() == datetime.min.time():
+            moment += timedelta(days=1)
+        text = moment.isoformat(timespec="seconds")
+    if mapping.time_position in ("start", "end"):
+        return text
+    first, second, _ = parser.parse_text(text)
+    if first != second:
+        raise ValueError(parser.describe_transition(first < second))
+    return f"{(first // period_s - (mapping.time_position == 'after')) * period_s:010}"
+
+
+def _parse_formatted_time(text: str, formats: tuple[str, ...], zone: tzinfo) -> datetime:
+    text = EXCESS_DIGITS_PATTERN.sub("", text)
+    for time_format in formats:
+        # strptime's %Z knows only the zone of this machine, and discards it.
+        for name in ABBREVIATION_PATTERN.findall(text) if "%Z" in time_format else [""]:
+            moment = None
+            with suppress(ValueError, re.error):
+                moment = datetime.strptime(text, time_format.replace("%Z", name))
+            if moment:
+                return _apply_abbreviation(moment, name, zone) if name else moment
+    raise ValueError(f"it does not match the mapping's time_format {quote_text(formats[0])}")
+
+
+def _apply_abbreviation(moment: datetime, name: str, zone: tzinfo) -> datetime:
+    """An abbreviation such as CDT tells the two passes of the repeated autumn hour apart."""
+    if name in ("UTC", "GMT"):
+        return moment.replace(tzinfo=UTC)
+    for fold in (0, 1):
+        if (local := moment.replace(tzinfo=zone, fold=fold)).tzname() == name:
+            return local
+    raise ValueError(f"{name} is not the name of {zone} at that time; set the mapping's time_zone")

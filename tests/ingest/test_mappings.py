@@ -1,0 +1,203 @@
+"""Mappings give exactly the readings that they state, and lanes are summed only when complete."""
+
+import io
+import json
+import random
+import tomllib
+
+import msgspec
+import pytest
+
+from splitcast.errors import InputError
+from splitcast.ingest.files import parse_files
+from splitcast.ingest.formats import xpath_records
+from splitcast.ingest.parser import create_site_parser
+from splitcast.ingest.samples.mapping import FeedMapping, read_mapping
+from splitcast.ingest.samples.source import Source
+from tests.support.payloads import (
+    CASES,
+    MAPPING_DIRECTORY,
+    PAYLOAD_DIRECTORY,
+    list_values,
+    parse_rows,
+)
+from tests.support.readings import START, create_configuration, create_parameters, parse_body
+
+NOW = 1_800_000_000
+TIME = "2024-03-14T08:00:00Z"
+DEFAULTS = {
+    "format": "json",
+    "detector": "id",
+    "time": "t",
+    "time_position": "start",
+    "period": 60,
+    "flow": {"value": "n", "unit": "veh/interval"},
+}
+
+
+def parse_document(document, mapping_text="", **fields):
+    mapping = msgspec.convert(DEFAULTS | tomllib.loads(mapping_text) | fields, FeedMapping)
+    parser = create_site_parser(Source(mapping=mapping), create_configuration(), NOW)
+    text = document if isinstance(document, str) else json.dumps(document)
+    return parser.parse_stream(io.BytesIO(text.encode()), "input")
+
+
+def get_values(parsed):
+    return list_values(parsed.blocks.load_blocks())
+
+
+def test_every_example_has_a_case():
+    assert {path.stem for path in MAPPING_DIRECTORY.iterdir()} == CASES.keys()
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_example_gives_the_expected_rows(name):
+    case = CASES[name]
+    parameters = create_parameters(time_zone=case["time_zone"], interval_s=case["interval_s"])
+    source = Source(mapping=read_mapping(MAPPING_DIRECTORY / f"{name}.toml"))
+    parser = create_site_parser(source, create_configuration(parameters, case["detectors"]), NOW)
+    results = parse_files(parser, [PAYLOAD_DIRECTORY / file for file in case["files"]])
+    blocks = [block for result in results for block in result.blocks.load_blocks()]
+    assert list_values(blocks) == parse_rows(case["rows"])
+
+
+@pytest.mark.parametrize(
+    ("document", "mapping_text"),
+    [
+        ({"id": "a", "t": START, "n": 7}, ""),
+        ([{"id": "a", "t": START * 1000, "n": "7"}], ""),
+        (
+            {"time": TIME, "stations": {"a": {"n": 7}}},
+            'records = "items(stations)"\ndetector = "key"\ntime = "_root.time"\n'
+            'flow = {value = "value.n", unit = "veh/interval"}',
+        ),
+        (
+            {"id": "a", "times": [TIME], "rates": [42]},
+            'records = "zip(times, rates)"\ndetector = "_root.id"\ntime = "_value[0]"\n'
+            'flow = {value = "_value[1]", unit = "veh/h", scale = 10}',
+        ),
+        (
+            [{"id": "a", "t": f"/Date({START}000)/", "minutes": 1, "cars": 5, "trucks": 2}],
+            'time = "replace(t, \'[^0-9]\', \'\')"\nperiod = "minutes"\nperiod_unit = "minutes"\n'
+            'flow = {value = ["cars", "trucks"], unit = "veh/interval"}',
+        ),
+        (
+            '<r xmlns="urn:x"><t>14/03/2024 9:00:41</t><p><id>a</id><n>7,0</n></p></r>',
+            'format = "xml"\nrecords = "/r/p"\ntime = "../t"\ntime_position = "within"\n'
+            'time_format = "%d/%m/%Y %H:%M:%S"\ntime_zone = "Europe/Madrid"\ndecimal_mark = ","',
+        ),
+        (
+            f'<x:p xmlns:x="urn:x" id="D-a"><x:n>7</x:n><x:t>{TIME}</x:t></x:p>',
+            'format = "xml"\nrecords = "//p"\ndetector = "replace(@id, \'D-\', \'\')"\n'
+            "where = \"matches(@id, 'D-.')\"",
+        ),
+        (f"\ufeffid;t;n\r\n\r\na;{TIME};7\r\n", 'format = "csv"'),
+    ],
+    ids=["object", "array", "keys", "arrays", "classes", "local", "namespace", "csv"],
+)
+def test_other_shapes(document, mapping_text):
+    assert get_values(parse_document(document, mapping_text)) == {(START, "a", "flow"): 7}
+
+
+def test_zone_abbreviation_selects_the_pass_of_the_repeated_hour():
+    document = [
+        {"id": "a", "t": f"2024-11-03 01:30 {name}", "n": 1} for name in ("CDT", "CST", "EST")
+    ]
+    parsed = parse_document(document, time_format="%Y-%m-%d %H:%M %Z", time_zone="America/Chicago")
+    assert get_values(parsed) == parse_rows("2024-11-03T06:30Z,a,1 2024-11-03T07:30Z,a,1")
+    assert parsed.rejection_counts == {"invalid_timestamp": 1}
+
+
+def test_records_of_unstated_lanes_are_neither_summed_nor_replaced():
+    rows = [{"timestamp": TIME, "detector_id": "a", "flow": flow} for flow in (3, 4)]
+    flow = {"value": "flow", "unit": "veh/interval"}
+    parsed = parse_document(rows, time="timestamp", detector="detector_id", flow=flow)
+    assert not get_values(parsed)
+    assert "set the mapping's lane" in parsed.describe_rejections()[0]
+
+
+@pytest.mark.parametrize("absent_lanes", ["missing", "zero"])
+@pytest.mark.parametrize("seed", range(5))
+def test_sum_counts_each_lane_once_and_needs_all(seed, absent_lanes):
+    generator, rows, expected = random.Random(seed), [], {}
+    for minute in range(30):
+        for detector_id in "abz":
+            time, lanes = START + 60 * minute, []
+            for lane in range(3):
+                flow, speed = generator.randrange(3), generator.randrange(20, 120)
+                state = generator.choices(["valid", "absent", "invalid"], [8, minute > 0, 1])[0]
+                row = {"id": detector_id, "t": time, "lane": lane, "n": flow, "v": speed}
+                rows += [row | {"ok": state == "valid"}] * (state != "absent") * (1 + lane % 2)
+                if state != "absent" or absent_lanes == "missing":
+                    lanes.append((flow, speed) if state == "valid" else None)
+            if detector_id != "z" and lanes and all(lanes):
+                total = expected[time, detector_id, "flow"] = sum(flow for flow, _ in lanes)
+                if total:
+                    expected[time, detector_id, "speed"] = sum(n * v for n, v in lanes) / total
+    generator.shuffle(rows)
+    speed = {"value": "v", "unit": "km/h"}
+    parsed = parse_document(rows, lane="lane", valid="ok", speed=speed, absent_lanes=absent_lanes)
+    assert get_values(parsed) == pytest.approx(expected)
+
+
+def test_stated_lane_count_rejects_a_snapshot_that_lacks_a_lane():
+    rows = [{"id": key, "t": TIME, "lane": lane, "n": 2} for key, lane in ("a1", "a2", "b1")]
+    parsed = parse_document(rows, lane="lane", lane_count=2)
+    assert get_values(parsed) == {(START, "a", "flow"): 4}
+    assert parsed.rejection_counts == {"incomplete": 1}
+
+
+@pytest.mark.parametrize("period", [{}, {"source_interval": "60"}, {"period_column": "p"}])
+def test_lane_column_sums_the_rows_of_a_table(period):
+    body = f"""time,station,lane,volume,speed,occupancy,status,p
+        {TIME},a,1,6,100,0.1,ok,60
+        {TIME},a,2,2,60,0.3,ok,60
+        {TIME},a,2,2,60,0.3,ok,60
+        {TIME},b,1,5,90,0.1,ok,60
+        {TIME},b,2,5,90,0.1,error,60"""
+    parsed = parse_body(body, lane_column="lane", **period)
+    assert get_values(parsed) == parse_rows(f"{TIME},a,8,90,0.2")
+    assert parsed.rejection_counts == {"missing": 1, "incomplete": 1}
+
+
+def test_streamed_document_gives_every_record(monkeypatch):
+    monkeypatch.setattr(xpath_records, "BLOCK_SIZE", 1 << 16)
+    periods = (
+        f'<period t="{START + 60 * index}">\n<p><id>a</id><n>{index % 50}</n></p> text '
+        f"<p><id>other</id><n>1</n></p>\n</period>"
+        for index in range(5000)
+    )
+    document = f'<r xmlns="urn:x" period="60">{"".join(periods)}</r>'
+    parsed = parse_document(
+        document, format="xml", records="//p", time="../@t", period="/r/@period"
+    )
+    assert get_values(parsed) == {(START + 60 * x, "a", "flow"): x % 50 for x in range(5000)}
+    assert parsed.rejection_counts == {"unknown_detector": 5000}
+
+
+def test_unreadable_line_rejects_only_itself():
+    parsed = parse_document(f'{{"id": "a", "t": {START}, "n": 7}}\n{{"id": "b", "t', format="jsonl")
+    assert (parsed.accepted_count, parsed.rejection_counts) == (1, {"malformed": 1})
+
+
+@pytest.mark.parametrize(
+    ("document", "fields", "message"),
+    [
+        ("[]", {"detector": "a..b"}, "detector = 'a..b': invalid JMESPath"),
+        ("[{}]", {"detector": "unknown(a)"}, "Unknown function"),
+        ('[{"ok": "false"}]', {"where": "ok"}, "must be a comparison"),
+        ('[{"id": ["a", "b"]}]', {}, "several values"),
+        ("{}\n{}", {}, 'set format = "jsonl"'),
+        ("[" * 100_000, {}, "not valid JSON"),
+        ("<r/>", {"format": "xml", "records": "//["}, "invalid XPath"),
+        ("<r><id/><id/></r>", {"format": "xml", "records": "/r"}, "selects 2 nodes"),
+        ("<r a='1'/>", {"format": "xml", "records": "/r/@a"}, "must select elements"),
+        ("<r><p/>", {"format": "xml", "records": "//p"}, "not valid XML"),
+        ("", {"format": "xml", "records": "//p"}, "not valid XML"),
+        ('<!DOCTYPE r [<!ENTITY e "x">]><r/>', {"format": "xml", "records": "/r"}, "entity"),
+    ],
+    ids=range(12),
+)
+def test_error_names_the_cause(document, fields, message):
+    with pytest.raises(InputError, match=message):
+        parse_document(document, **fields)
