@@ -412,16 +412,6 @@ def test_sites_that_a_moved_detector_links_become_neighbors(order):
     assert read_manifest(MANIFEST).sites["c"].neighbors == ("a",)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="SV11: a site learns of a removal only by `site join`",
-)
-def test_removed_site_is_no_recipient():
-    invoke(membership.remove_site, f"{MANIFEST} b")
-    assert "b" not in get_peers("a")
-
-
 def load_api_identity(site_id):
     ServerContexts(*load_site_configuration(Path(site_id)).api_tls_files)
 

@@ -13,8 +13,9 @@ from splitcast.region.certificates import (
     generate_peer_identity,
     read_certificate,
 )
-from splitcast.region.manifest_file import validate_host, validate_site
+from splitcast.region.manifest_file import MAX_ENDORSEMENT_COUNT, validate_host, validate_site
 from splitcast.region.membership import CARD_FILE, CARD_VERSION, SiteCard, read_card
+from splitcast.region.signatures import endorse_certificate
 from splitcast.settings.site_configuration import (
     API_CERTIFICATE_FILE,
     API_KEY_FILE,
@@ -28,6 +29,7 @@ from splitcast.settings.site_configuration import (
     generate_token,
     get_pending_api_key_path,
     load_site_configuration,
+    read_settings,
     replace_derived_token,
     write_settings,
 )
@@ -100,17 +102,31 @@ def start_certificate_rotation(directory: Path) -> str:
     """Add a second certificate to the card and return it. The site still uses the first."""
     next_path = directory / NEXT_IDENTITY_FILE
     current_certificate = read_certificate(directory / IDENTITY_FILE)
-    if not _is_rotation_pending(directory):
+    if not is_rotation_pending(directory):
         replace_file(next_path, generate_peer_identity().encode_pem(), PRIVATE_MODE)
     next_certificate = read_certificate(next_path)
-    update_card(directory, certificates=(current_certificate, next_certificate))
+    card = read_card(directory / CARD_FILE)
+    endorsement = endorse_certificate(directory / IDENTITY_FILE, card.site_id, next_certificate)
+    endorsements = tuple(dict.fromkeys((*card.endorsements, endorsement)))
+    update_card(
+        directory,
+        certificates=(current_certificate, next_certificate),
+        endorsements=endorsements[-MAX_ENDORSEMENT_COUNT:],
+    )
     return next_certificate
+
+
+def replace_stolen_key(directory: Path) -> str:
+    """Switch at once to a key that the old one has not endorsed, and return its certificate."""
+    identity, next_path = generate_peer_identity(), directory / NEXT_IDENTITY_FILE
+    replace_file(next_path, identity.encode_pem(), PRIVATE_MODE)
+    return _switch_identity(directory, endorsements=())
 
 
 def finish_certificate_rotation(directory: Path) -> str:
     """Switch to the second certificate, delete the old key and return the certificate."""
     next_path = directory / NEXT_IDENTITY_FILE
-    if not _is_rotation_pending(directory):
+    if not is_rotation_pending(directory):
         raise InputError(
             f"{next_path} does not exist or is outdated; run the command without --finish first"
         )
@@ -121,15 +137,20 @@ def finish_certificate_rotation(directory: Path) -> str:
             "the joined manifest does not list the new certificate, so neighbors would refuse it; "
             f"publish {CARD_FILE} with `region add`, then run `site join`"
         )
-    write_settings(directory, replace_derived_token(directory, configuration.settings))
-    update_card(directory, certificates=(certificate,))
+    return _switch_identity(directory)
+
+
+def _switch_identity(directory: Path, **card_changes: Any) -> str:
+    certificate = read_certificate(next_path := directory / NEXT_IDENTITY_FILE)
+    write_settings(directory, replace_derived_token(directory, read_settings(directory)))
+    update_card(directory, certificates=(certificate,), **card_changes)
     link_memory_copy(directory)
     next_path.replace(directory / IDENTITY_FILE)
     sync_directory(directory)
     return certificate
 
 
-def _is_rotation_pending(directory: Path) -> bool:
+def is_rotation_pending(directory: Path) -> bool:
     """A copy of the next key from a finished rotation holds the current key, or a retired one."""
     next_path = directory / NEXT_IDENTITY_FILE
     certificates = set(read_card(directory / CARD_FILE).certificates)

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from splitcast.admin import site_directory
 from splitcast.admin.document_editing import edit_settings, edit_site, read_site, wait_for_card
 from splitcast.cli.options import directory_argument
+from splitcast.cli.subscription import publish_card
 from splitcast.errors import InputError
 from splitcast.region.documents import get_document_directory
 from splitcast.region.fingerprints import compute_fingerprint
@@ -66,24 +67,44 @@ def print_new_token(token: str, remedy: str) -> None:
 @click.command()
 @directory_argument
 @click.option("--finish", is_flag=True, help="Switch to the new key, after neighbors approved it.")
-def rotate_certificate(directory: Path, finish: bool) -> None:
+@click.option(
+    "--stolen",
+    is_flag=True,
+    help="Switch at once to a key that the old one does not sign. Neighbors must approve it.",
+)
+def rotate_certificate(directory: Path, finish: bool, stolen: bool) -> None:
     """Replace the key that identifies the site to its neighbors."""
+    if finish and stolen:
+        raise click.UsageError("--finish and --stolen are mutually exclusive")
+    settings = read_settings(directory)
+    has_derived_token = replace_derived_token(directory, settings) != settings
+    send_card = f"Send {directory / CARD_FILE} to the manifest's maintainer"
+    change_key = site_directory.start_certificate_rotation
+    instruction = (
+        f"{send_card}. After this site and its neighbors have joined, repeat with --finish."
+    )
     if finish:
-        settings = read_settings(directory)
-        has_derived_token = replace_derived_token(directory, settings) != settings
-        certificate = edit_site(directory, site_directory.finish_certificate_rotation)
-        next_step = "Neighbors that join the new manifest stop trusting the old key."
-        if has_derived_token:
-            next_step += (
-                "\nThe operator token followed from the old key, so it was replaced too."
-                " `splitcast site token` prints the new one."
-            )
-    else:
-        certificate = edit_site(directory, site_directory.start_certificate_rotation)
-        next_step = "After this site and its neighbors have joined, repeat with --finish."
-    click.echo(f"Fingerprint: {compute_fingerprint(certificate)}")
-    wait_for_card(directory)
-    click.echo(f"Send {directory / CARD_FILE} to the manifest's maintainer. {next_step}")
+        change_key = site_directory.finish_certificate_rotation
+        instruction = (
+            f"{send_card}. Neighbors that join the new manifest stop trusting the old key."
+        )
+    elif stolen:
+        change_key = site_directory.replace_stolen_key
+    click.echo(f"Fingerprint: {compute_fingerprint(edit_site(directory, change_key))}")
+    if has_derived_token:
+        click.echo(
+            "The operator token followed from the old key, so it "
+            f"{'was' if finish or stolen else 'will be'} replaced too. "
+            "`splitcast site token` prints the new one."
+        )
+    if stolen:
+        wait_for_card(directory)
+        click.echo(
+            "Have the maintainer run `region revoke`. Then run `site enroll` with a new "
+            f"invitation, or have {directory / CARD_FILE} added with --replace-identity."
+        )
+    elif publish_card(directory, instruction) and not finish:
+        click.echo("The running site switches to the new key once its neighbors have polled.")
 
 
 @click.command()

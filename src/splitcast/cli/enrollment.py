@@ -1,14 +1,14 @@
-"""`splitcast site init`, `update`, `join`, `block` and `unblock`: a site's membership."""
+"""`splitcast site init`, `enroll`, `update`, `join`, `block` and `unblock`: a site's membership."""
 
-import sys
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 import click
 from msgspec.structs import replace
 
-from splitcast.admin.document_editing import edit_site, read_site, wait_for_card
+from splitcast.admin.document_editing import edit_site, read_site
+from splitcast.admin.membership_refresh import sign_card
 from splitcast.admin.site_directory import create_settings, initialize_site_directory, update_card
 from splitcast.cli.options import (
     EXISTING_FILE,
@@ -18,12 +18,23 @@ from splitcast.cli.options import (
     directory_argument,
     select_https_mode,
 )
+from splitcast.cli.subscription import (
+    CONSENT_OPTIONS,
+    SUBSCRIPTION_OPTIONS,
+    change_peers,
+    join_signed_region,
+    publish_card,
+    select_recipients,
+)
 from splitcast.cluster.provisioning import DEFAULT_BASE_PORT
 from splitcast.errors import InputError
+from splitcast.region.card_requests import decode_invitation, send_request
 from splitcast.region.certificates import is_missing_api_host
 from splitcast.region.detector_details import DetectorDetails, write_detector_details
+from splitcast.region.documents import get_document_directory
+from splitcast.region.downloads import is_url
 from splitcast.region.fingerprints import compute_fingerprint
-from splitcast.region.manifest import Manifest
+from splitcast.region.manifest import DEFAULT_RELAY_PORT, Manifest
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
 from splitcast.region.membership import CARD_FILE, SiteCard, read_card
 from splitcast.region.topology_files import read_detectors
@@ -37,12 +48,14 @@ from splitcast.settings.approval import (
 from splitcast.settings.replica_settings import read_replica_settings
 from splitcast.settings.site_configuration import (
     API_CERTIFICATE_FILE,
+    SETTINGS_FILE,
     get_api_url,
     is_loopback,
     load_site_configuration,
     read_settings,
     write_settings,
 )
+from splitcast.settings.subscription import read_subscription
 
 DETECTORS_HELP = (
     "CSV of all the site's detectors: detector_id, optional latitude and longitude, and name, "
@@ -70,26 +83,93 @@ def _read_own_detectors(
     return {"detectors": tuple(ids.values()), "coordinates": coordinates}, details
 
 
-@click.command(params=[*SETTINGS_OPTIONS], context_settings={"show_default": True})
+def _parse_relays(
+    _: click.Context, __: click.Parameter, addresses: tuple[str, ...]
+) -> tuple[tuple[str, int], ...]:
+    relays = []
+    for address in addresses:
+        try:
+            parts = urlsplit(f"//{address}")
+            if parts.netloc != address or not parts.hostname:
+                raise ValueError("expected HOST or HOST:PORT")
+            relays.append(
+                (parts.hostname, DEFAULT_RELAY_PORT if parts.port is None else parts.port)
+            )
+        except ValueError as error:
+            raise click.BadParameter(f"{address!r}: {error}") from error
+    return tuple(dict.fromkeys(relays))
+
+
+RELAY_OPTION = click.Option(
+    ["--relay", "relays"],
+    metavar="HOST[:PORT]",
+    multiple=True,
+    callback=_parse_relays,
+    help=f"A relay of an outbound-only site, on port {DEFAULT_RELAY_PORT} by default; up to two.",
+)
+CREATION_OPTIONS = (
+    click.Option(["--advertise-host"], default="127.0.0.1", help="Host that neighbors connect to."),
+    click.Option(
+        ["--advertise-port"], type=PORT, help="Port that neighbors connect to, behind NAT."
+    ),
+    click.Option(["--outbound-only"], is_flag=True, help="Accept no connection from neighbors."),
+    RELAY_OPTION,
+    click.Option(
+        ["--peer-host"],
+        help="Listen address for neighbors.  [default: all, if --advertise-host is not loopback]",
+    ),
+    click.Option(
+        ["--peer-port"], type=PORT, default=DEFAULT_BASE_PORT, help="Listen port for neighbors."
+    ),
+    click.Option(["--api-host"], default="127.0.0.1", help="Listen address of the API."),
+    click.Option(["--api-port"], type=PORT, default=DEFAULT_BASE_PORT + 1, help="Port of the API."),
+    *SETTINGS_OPTIONS,
+)
+
+
+@click.command(params=[*CREATION_OPTIONS], context_settings={"show_default": True})
 @click.argument("directory", type=NEW_DIRECTORY)
 @click.option("--site-id", required=True, help="The site's name, unique in the region.")
 @click.option("--detectors", type=EXISTING_FILE, required=True, help=DETECTORS_HELP)
 @qualify_option
-@click.option("--advertise-host", default="127.0.0.1", help="Host that neighbors connect to.")
-@click.option("--advertise-port", type=PORT, help="Port that neighbors connect to, behind NAT.")
-@click.option(
-    "--peer-host",
-    help="Listen address for neighbors.  [default: all, if --advertise-host is not loopback]",
-)
-@click.option(
-    "--peer-port", type=PORT, default=DEFAULT_BASE_PORT, help="Listen port for neighbors."
-)
-@click.option("--api-host", default="127.0.0.1", help="Listen address of the API.")
-@click.option("--api-port", type=PORT, default=DEFAULT_BASE_PORT + 1, help="Port of the API.")
-def initialize_site(directory: Path, site_id: str, advertise_host: str, **options: Any) -> None:
+def initialize_site(directory: Path, site_id: str, **options: Any) -> None:
     """Create a site's keys, settings and public card."""
+    _create_site(directory, site_id, options)
+    click.echo(f"Send {directory / CARD_FILE} to the manifest's maintainer. It has no secrets.")
+
+
+@click.command(
+    params=[*CONSENT_OPTIONS, *SUBSCRIPTION_OPTIONS, *CREATION_OPTIONS],
+    context_settings={"show_default": True},
+)
+@click.argument("directory", type=NEW_DIRECTORY)
+@click.argument("invitation_text", metavar="INVITATION")
+@click.option("--detectors", type=EXISTING_FILE, help=DETECTORS_HELP)
+@qualify_option
+def enroll_site(directory: Path, invitation_text: str, **options: Any) -> None:
+    """Create a site unless it exists, send its card to the registrar, and join the region."""
+    invitation = decode_invitation(invitation_text)
+    if not (get_document_directory(directory) / SETTINGS_FILE).exists():
+        if options["detectors"] is None:
+            raise click.UsageError(f"{directory} is no site yet, so pass --detectors to create it")
+        _create_site(directory, invitation.site_id, options)
+    else:
+        click.echo(f"{directory} exists, so it keeps its card and settings; see `site update`.")
+    if (site_id := read_settings(directory).site_id) != invitation.site_id:
+        raise InputError(f"the invitation is for site {invitation.site_id!r}, not {site_id!r}")
+    send_request(invitation.url, edit_site(directory, lambda files: sign_card(files, invitation)))
+    trust = invitation.maintainer_fingerprint
+    join_signed_region(directory, invitation.url, trust, options, may_defer=True)
+
+
+def _create_site(directory: Path, site_id: str, options: dict[str, Any]) -> None:
+    advertise_host, is_outbound_only = options["advertise_host"], options["outbound_only"]
+    if options["relays"] and not is_outbound_only:
+        raise click.UsageError("--relay needs --outbound-only")
     wildcard_host = "::" if ":" in advertise_host else "0.0.0.0"
     default_peer_host = advertise_host if is_loopback(advertise_host) else wildcard_host
+    if is_outbound_only:
+        default_peer_host = "127.0.0.1"
     settings = create_settings(
         site_id=site_id,
         peer_host=options["peer_host"] or default_peer_host,
@@ -107,34 +187,48 @@ def initialize_site(directory: Path, site_id: str, advertise_host: str, **option
         site_id=site_id,
         host=advertise_host,
         peer_port=options["advertise_port"] or settings.peer_port,
+        outbound_only=is_outbound_only,
+        relays=options["relays"],
         **card_fields,
     )
     card = initialize_site_directory(directory, settings, card)
     write_detector_details(directory, details, card.detectors)
     click.echo(f"{len(card.detectors)} detectors; API at {get_api_url(settings, card.host)}")
     click.echo(f"Fingerprint: {compute_fingerprint(card.certificates[0])}")
-    click.echo(f"Send {directory / CARD_FILE} to the manifest's maintainer. It has no secrets.")
 
 
-@click.command()
+@click.command(params=[RELAY_OPTION])
 @directory_argument
 @click.option("--detectors", type=EXISTING_FILE, help=DETECTORS_HELP)
 @qualify_option
 @click.option("--advertise-host", "host", help="Host that neighbors connect to.")
 @click.option("--advertise-port", "peer_port", type=PORT, help="Port that neighbors connect to.")
+@click.option(
+    "--outbound-only/--no-outbound-only",
+    default=None,
+    help="Whether neighbors cannot connect to this site.",
+)
 def update_site(directory: Path, detectors: Path | None, qualify_ids: bool, **address: Any) -> None:
     """Change the detectors or the address on the site's card."""
-    changes = {name: value for name, value in address.items() if value is not None}
-    if changes and read_replica_settings(directory) is None:  # as after a restore
+    changes = {name: value for name, value in address.items() if value not in (None, ())}
+    if (
+        changes.keys() & {"host", "peer_port"} and read_replica_settings(directory) is None
+    ):  # as after a restore
         changes["replica_addresses"] = ()
     previous_card = read_site(directory, lambda files: read_card(files / CARD_FILE))
+    if not changes.get("outbound_only", previous_card.outbound_only):
+        if "relays" in changes:
+            raise click.UsageError("--relay needs --outbound-only")
+        changes |= {"relays": ()} if previous_card.relays else {}
     if detectors:
         site_id = previous_card.site_id
         qualify_ids |= all(key.startswith(f"{site_id}/") for key in previous_card.detectors)
         card_fields, details = _read_own_detectors(detectors, site_id, qualify_ids)
         changes |= card_fields
     if not changes:
-        raise click.UsageError("pass --detectors, --advertise-host or --advertise-port")
+        raise click.UsageError(
+            "pass --detectors, --advertise-host, --advertise-port, --outbound-only or --relay"
+        )
 
     certificate_path, host = directory / API_CERTIFICATE_FILE, changes.get("host")
     if host and read_settings(directory).uses_https and is_missing_api_host(certificate_path, host):
@@ -152,25 +246,30 @@ def update_site(directory: Path, detectors: Path | None, qualify_ids: bool, **ad
     instruction = "Send"
     if edit_site(directory, update_files) == previous_card:
         instruction = "The card has these values already. Unless the manifest has them too, send"
-    wait_for_card(directory)
-    click.echo(
-        f"{instruction} {directory / CARD_FILE} to the manifest's maintainer, then run `site join`."
-    )
+    instruction += f" {directory / CARD_FILE} to the manifest's maintainer"
+    if read_site(directory, read_subscription) is None:
+        instruction += ", then run `site join`"
+    publish_card(directory, f"{instruction}.")
 
 
-@click.command()
+@click.command(params=[*CONSENT_OPTIONS, *SUBSCRIPTION_OPTIONS])
 @directory_argument
-@click.argument("manifest_path", metavar="MANIFEST", type=EXISTING_FILE)
-@click.option(
-    "--approve",
-    metavar="FINGERPRINT",
-    multiple=True,
-    help="Approve only this new certificate; repeatable.",
-)
-@click.option("--yes", is_flag=True, help="Approve every new certificate without a prompt.")
-def join_region(directory: Path, manifest_path: Path, approve: tuple[str, ...], yes: bool) -> None:
-    """Review a manifest and approve the neighbors that get embeddings."""
-    manifest = read_manifest(manifest_path)
+@click.argument("source", metavar="MANIFEST_OR_URL")
+@click.option("--trust", metavar="FINGERPRINT", help="With a URL: the maintainer's fingerprint.")
+def join_region(directory: Path, source: str, trust: str | None, **options: Any) -> None:
+    """Review a manifest and approve the neighbors that get embeddings.
+
+    With the URL of signed revisions, the running site also follows later ones.
+    """
+    if is_url(source):
+        join_signed_region(directory, source, trust, options)
+        return
+    if trust is not None or any(options[str(option.name)] for option in SUBSCRIPTION_OPTIONS):
+        raise click.UsageError(
+            "--trust, --accept-neighbors, --poll-interval and --mirror need the http or https URL "
+            "of the files that `splitcast region publish` writes"
+        )
+    manifest = read_manifest(Path(source))
 
     def review_files(files: Path) -> tuple[str | None, str, list[Recipient]]:
         excerpt = _review_newer_manifest(files, manifest)
@@ -189,24 +288,8 @@ def join_region(directory: Path, manifest_path: Path, approve: tuple[str, ...], 
             f"have another unit, set that in its {MANIFEST_FILE}, as with `splitcast site apply`.",
             err=True,
         )
-    click.echo(f"Recipients of embeddings and gradients:{'' if recipients else ' none'}")
-    for recipient in recipients:
-        click.echo(f"  {recipient.state:<8}  {recipient.site_id} at {recipient.address}")
-        click.echo(f"            {recipient.fingerprint}")
-    selected = {fingerprint.lower().replace(":", "") for fingerprint in approve}
-    if unknown := selected - {recipient.fingerprint for recipient in recipients}:
-        raise InputError(f"no neighbor has fingerprint {min(unknown)}; nothing was changed")
-    for recipient in recipients:
-        if recipient.state != "new" or approve:
-            continue
-        if not yes and not sys.stdin.isatty():
-            raise InputError(
-                f"neighbor {recipient.site_id!r} has a new certificate; compare its fingerprint, "
-                "then pass --approve FINGERPRINT or --yes; nothing was changed"
-            )
-        if yes or click.confirm(f"Approve {recipient.site_id} ({recipient.fingerprint})?"):
-            selected.add(recipient.fingerprint)
-    _change_peers(
+    selected = select_recipients(recipients, options["approve"], options["yes"])
+    change_peers(
         directory,
         lambda files: install_manifest(files, _review_newer_manifest(files, manifest), selected),
     )
@@ -237,7 +320,7 @@ def block_neighbor(directory: Path, neighbor_id: str) -> None:
         blocked = tuple(sorted({*configuration.settings.blocked_neighbors, neighbor_id}))
         write_settings(files, replace(configuration.settings, blocked_neighbors=blocked))
 
-    _change_peers(directory, add_block)
+    change_peers(directory, add_block)
 
 
 @click.command()
@@ -255,13 +338,4 @@ def unblock_neighbor(directory: Path, neighbor_id: str) -> None:
         blocked = tuple(key for key in settings.blocked_neighbors if key != neighbor_id)
         write_settings(files, replace(settings, blocked_neighbors=blocked))
 
-    _change_peers(directory, remove_block)
-
-
-def _change_peers(directory: Path, edit: Callable[[Path], None]) -> None:
-    def list_new_peers(files: Path) -> str:
-        edit(files)
-        return ", ".join(load_site_configuration(files).peers)
-
-    peer_ids = edit_site(directory, list_new_peers)
-    click.echo(f"This site exchanges embeddings and gradients with: {peer_ids or 'no other site'}")
+    change_peers(directory, remove_block)

@@ -12,9 +12,11 @@ from splitcast.region import membership
 from splitcast.region.link_suggestions import suggest_links
 from splitcast.region.manifest import Manifest, compute_manifest_digest
 from splitcast.region.manifest_file import read_manifest, write_manifest
+from splitcast.region.publishing import get_key_path
 from splitcast.region.table import escape_formula
 from splitcast.region.topology import extract_site_manifests
 from splitcast.region.topology_files import read_links
+from splitcast.schema.problems import join_names
 from splitcast.system.files import lock_file
 
 
@@ -135,6 +137,15 @@ def remove_site(manifest_path: Path, site_id: str) -> None:
 
 @click.command()
 @manifest_argument
+@click.argument("site_id")
+def revoke_site_keys(manifest_path: Path, site_id: str) -> None:
+    """Withdraw a site's stolen or lost keys. It keeps its detectors, links and neighbors."""
+    previous = read_manifest(manifest_path)
+    _save_change(manifest_path, previous, membership.revoke_site_keys(previous, site_id))
+
+
+@click.command()
+@manifest_argument
 @click.argument("edge", metavar="SITE_A SITE_B", nargs=2)
 def connect_sites(manifest_path: Path, edge: tuple[str, str]) -> None:
     """Make two sites neighbors."""
@@ -163,11 +174,15 @@ def _save_change(path: Path, previous: Manifest, manifest: Manifest) -> None:
         if site_id not in previous_excerpts
         or compute_manifest_digest(excerpt) != compute_manifest_digest(previous_excerpts[site_id])
     ]
-    if affected_ids:
+    is_signed = get_key_path(path).exists()
+    if is_signed:
+        click.echo(f"It concerns: {join_names(affected_ids, 20) or 'no listed site'}")
+        click.echo("A running registrar publishes it. Otherwise run `splitcast region publish`.")
+    elif affected_ids:
         click.echo(f"Sites that need `splitcast site join` with {path}: {', '.join(affected_ids)}")
     else:
         click.echo("No site's part has changed. Earlier changes still need `splitcast site join`.")
-    if manifest.removal_revision > previous.removal_revision:
+    if manifest.removal_revision > previous.removal_revision and not is_signed:
         click.echo("It removes a recipient, so other sites will be asked to join it too.")
     if isolated_ids := [key for key, site in manifest.sites.items() if not site.neighbors]:
         click.echo(f"Sites without neighbors (see `region connect`): {', '.join(isolated_ids)}")

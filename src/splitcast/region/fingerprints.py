@@ -15,3 +15,8 @@ def compute_fingerprint(certificate_pem: str) -> str:
     if ssl.DER_cert_to_PEM_cert(certificate_der).split() != certificate_pem.split():
         raise InputError("invalid PEM certificate: expected exactly one block of 64-column lines")
     return hashlib.sha256(certificate_der).hexdigest()
+
+
+def normalize_fingerprint(text: str) -> str:
+    """Accept the form that OpenSSL prints too."""
+    return text.strip().lower().replace(":", "")

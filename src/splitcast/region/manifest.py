@@ -13,6 +13,7 @@ from splitcast.schema.quantities import (
 from splitcast.schema.region_parameters import RegionParameters
 
 MANIFEST_VERSION = 2
+DEFAULT_RELAY_PORT = 443
 
 Revision = Annotated[int, Meta(ge=0, lt=2**32)]
 

@@ -36,10 +36,12 @@ from splitcast.settings.site_configuration import (
     NEXT_IDENTITY_FILE,
     SETTINGS_FILE,
     SOURCES_FILE,
+    SUBSCRIPTION_FILE,
     TOKEN_SETTINGS,
     SiteSettings,
     read_settings,
 )
+from splitcast.settings.subscription import read_subscription
 from splitcast.system.files import PRIVATE_MODE
 from splitcast.transport.identity import TlsIdentity
 
@@ -56,6 +58,7 @@ _VALIDATORS: dict[str, Callable[[Path], object]] = {  # each gets the directory
     CARD_FILE: lambda directory: read_card(directory / CARD_FILE),
     SOURCES_FILE: read_saved_descriptions,
     DETAILS_FILE: read_detector_details,
+    SUBSCRIPTION_FILE: read_subscription,
 }
 
 

@@ -26,6 +26,7 @@ from splitcast.settings.site_configuration import (
     read_settings,
     select_peers,
 )
+from splitcast.settings.subscription import read_subscription
 
 logger = logging.getLogger(__name__)
 
@@ -72,7 +73,7 @@ class ConfigurationLoader:
 def load_documents(configuration: SiteConfiguration, errors: list[str]) -> SiteConfiguration:
     """Update `configuration.documents` from the valid files, and add the others to `errors`."""
     documents = dict(configuration.documents)
-    for read_file in (read_saved_descriptions, read_detector_details):
+    for read_file in (read_saved_descriptions, read_detector_details, read_subscription):
         with _collect_error(errors):
             documents[read_file] = read_file(configuration.directory)
     return dataclasses.replace(configuration, documents=documents)

@@ -37,6 +37,7 @@ PENDING_API_KEY_FILE = "api-key.pending-{}.pem"  # with a digest of its certific
 REPLICA_FILE = "replica.toml"
 LISTEN_FILE = "listen.toml"  # has a replica's LOCAL_SETTINGS
 SOURCES_FILE = "sources.toml"
+SUBSCRIPTION_FILE = "membership.toml"
 STATE_DIRECTORY = "state"
 PARAMETERS_FILE = f"{STATE_DIRECTORY}/parameters.toml"  # under which the stores were written
 CONFIGURATION_FILES = (
@@ -49,6 +50,7 @@ CONFIGURATION_FILES = (
     LISTEN_FILE,
     SOURCES_FILE,
     DETAILS_FILE,
+    SUBSCRIPTION_FILE,
 )
 LOCAL_SETTINGS = ("peer_host", "peer_port", "api_host", "api_port", "https")  # of each replica
 TOKEN_SETTINGS = ("read_tokens", "write_tokens", "operator_tokens")

@@ -24,6 +24,7 @@ from splitcast.settings.site_configuration import (
     get_configuration_version,
     load_site_configuration,
 )
+from splitcast.site.membership import MembershipService
 from splitcast.site.replica_start import ReplicaStarter
 from splitcast.site.worker_main import run_worker_process
 from splitcast.storage.common.lock import lock_site_directory
@@ -78,7 +79,8 @@ async def _serve_site(
         site.channel.loop.add_signal_handler(signal_number, site.stop_requested.set)
     api = ApiServer(site, WORKER_ENDPOINTS)
     site.on_reconfigured = api.reload
-    site.list_api_problems = api.list_problems
+    membership = MembershipService(site)
+    site.list_api_problems = lambda: [*api.list_problems(), *membership.list_problems()]
     site.loader.load_certificate = api.load_certificate
     prioritize_serving_thread()
     supervisor.check_progress(site.channel)
@@ -87,7 +89,7 @@ async def _serve_site(
         for coroutine in (
             site.stop_requested.wait(),
             _keep_worker_running(site, supervisor),
-            _run_api(site, api),
+            _run_api(site, api, membership),
         )
     ]
     finished_tasks, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -111,7 +113,7 @@ async def _keep_worker_running(site: SiteServer, supervisor: WorkerSupervisor) -
     await supervisor.run_successors(site.channel, exit_status)
 
 
-async def _run_api(site: SiteServer, api: ApiServer) -> None:
+async def _run_api(site: SiteServer, api: ApiServer, membership: MembershipService) -> None:
     """Listen once the worker has loaded the stores, and then follow the configuration."""
     watcher = ConfigurationWatcher(api.hold_requests)
     with watcher.watch_files(site.configuration.directory):
@@ -120,6 +122,7 @@ async def _run_api(site: SiteServer, api: ApiServer) -> None:
         await api.start()
         logger.info("site started", extra={"site_id": site.configuration.site_id})
         while True:
+            membership.notice_configuration()
             timeout_s = CONFIGURATION_POLL_PERIOD_S if site.loader.is_complete else RETRY_PERIOD_S
             release_requests = await watcher.wait_for_change(timeout_s)
             await site.reload_configuration()

@@ -33,6 +33,7 @@ class TlsIdentity:
         self.fallback_ids: set[str] = set()  # neighbors that refused `client_context`
         self.pin_certificates(peers)
         try:
+            self.file_content = identity_path.read_bytes()  # the key and the certificate
             self.client_context = self._create_context(ssl.PROTOCOL_TLS_CLIENT)
             self.server_context = self._create_context(ssl.PROTOCOL_TLS_SERVER)
         except OSError as error:
@@ -60,6 +61,13 @@ class TlsIdentity:
     def record_failure(self, dialed_id: str | None, error: ssl.SSLError) -> None:
         if dialed_id and NO_SHARED_GROUP_ALERT in str(error):
             self.fallback_ids ^= {dialed_id}
+
+    def sign_content(self, purpose: str, content: bytes) -> bytes:
+        from splitcast.region import signatures  # a site without a relay saves its memory
+
+        return signatures.sign_content(
+            signatures.decode_site_key(self.file_content), purpose, content
+        )
 
     def pin_certificates(self, peers: dict[str, SiteEntry]) -> None:
         self.neighbor_ids = {

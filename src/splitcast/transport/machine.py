@@ -69,6 +69,7 @@ class PeerMachine:
         self.edges: dict[str, Edge] = {}
         self.attempts: dict[Link, Connection] = {}  # the connections that are not open yet
         self.bytes_sent = 0
+        self.first_dial_ids: Collection[str] = ()  # neighbors that may never dial this site
         self.on_change: Callable[[Edge], None] = lambda edge: None  # it has opened or closed
         self._dial_neighbor = dial_neighbor
         self._generator = generator
@@ -108,6 +109,14 @@ class PeerMachine:
         connections = [self.edges[neighbor_id].connection for neighbor_id in neighbor_ids]
         for connection in (*self.attempts.values(), *filter(None, connections)):
             self._close_connection(connection, ConnectionAbortedError("closed by this site"), now)
+
+    def renew_edge(self, neighbor_id: str, now: Instant) -> None:
+        """Dial an open edge, if the budget allows. Its connection stays until a new one is open."""
+        edge = self.edges[neighbor_id]
+        is_busy = any(attempt.edge is edge for attempt in self.attempts.values())
+        if not is_busy and self._get_budget_time(now.monotonic) <= now.monotonic:
+            edge.has_timed_out = False
+            self._dial_edge(edge, now)
 
     def accept_link(self, link: Link, now: Instant) -> None:
         inbound = [attempt for attempt in self.attempts.values() if attempt.is_inbound]
@@ -186,7 +195,11 @@ class PeerMachine:
 
     def _dials_first(self, edge: Edge) -> bool:
         """A replica does, since its neighbors may not know its address."""
-        return self._engine.site_id < edge.neighbor_id or self._hello.epoch > 0
+        return (
+            self._engine.site_id < edge.neighbor_id
+            or self._hello.epoch > 0
+            or edge.neighbor_id in self.first_dial_ids
+        )
 
     def _list_idle_edges(self) -> list[Edge]:
         busy_edges = {attempt.edge for attempt in self.attempts.values()}
@@ -200,7 +213,8 @@ class PeerMachine:
         try:
             links = self._dial_neighbor(edge.neighbor_id)
         except OSError as error:
-            self._record_failure(edge, error, now)
+            if not edge.connection:
+                self._record_failure(edge, error, now)
             return
         for link in links:
             attempt = self._add_attempt(link, edge, now)

@@ -2,12 +2,13 @@
 
 import errno
 import logging
+import math
 import random
 import selectors
 import socket
+import ssl
 import time
-from contextlib import suppress
-from operator import attrgetter
+from typing import cast
 
 from splitcast.engine.engine import Engine
 from splitcast.protocol.outbox import SendWindow
@@ -18,14 +19,15 @@ from splitcast.transport.edge import Edge
 from splitcast.transport.identity import TlsIdentity
 from splitcast.transport.link import Link
 from splitcast.transport.machine import PeerMachine
-from splitcast.transport.resolver import Resolver
+from splitcast.transport.routes import Dialer, list_routes
 from splitcast.transport.socket_link import SocketLink, check_tcp_info, configure_socket
 
 ACCEPT_RETRY_DELAY_S = 0.05
+RENEWAL_PERIOD_S = 1.0
+DIRECT_DIAL_PERIOD_S = 60.0  # while a relay carries the edge
 RESOURCE_ERROR_CODES = (errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM)
 
 logger = logging.getLogger(__name__)
-_get_endpoint = attrgetter("host", "peer_port", "certificates")
 
 
 def open_listener(settings: SiteSettings) -> socket.socket:
@@ -50,11 +52,12 @@ class PeerNetwork:
     ) -> None:
         self.identity = TlsIdentity(configuration.identity_path, configuration.peers)
         self.machine = PeerMachine(engine, self._dial_neighbor, random.Random(), read_instant())
-        self.machine.on_change = _log_change
+        self.machine.on_change = self._handle_change
         self._engine = engine
         self._listener = listener
         self._peers: dict[str, SiteEntry] = {}
-        self._resolvers: dict[str, list[Resolver]] = {}
+        self._dialers: dict[str, Dialer] = {}
+        self._renewal_time = self._direct_dial_time = math.inf
         self._selector = selectors.DefaultSelector()
         self._selector.register(listener, selectors.EVENT_READ)
         self._update_peers(configuration)
@@ -69,9 +72,7 @@ class PeerNetwork:
 
     def reconfigure(self, configuration: SiteConfiguration) -> None:
         """Apply changed peers and certificates. Unchanged edges keep their connections."""
-        self._update_peers(configuration)
-        # A revocation must apply even if the new TLS contexts cannot be created.
-        self.identity.pin_certificates(configuration.peers)
+        self._update_peers(configuration)  # a revocation applies even if the next line fails
         self.identity = TlsIdentity(configuration.identity_path, configuration.peers)
 
     def replace_engine(self, engine: Engine, configuration: SiteConfiguration) -> None:
@@ -81,6 +82,8 @@ class PeerNetwork:
 
     def poll_connections(self, deadline: float) -> None:
         """Return after one event, or at monotonic `deadline` at the latest."""
+        if read_monotonic() >= self._renewal_time:
+            self._renew_connections()
         deadline = min(deadline, self.machine.handle_timers(read_instant()))
         for key, _ in self._selector.select(deadline - read_monotonic()):
             if key.data is None:
@@ -101,48 +104,68 @@ class PeerNetwork:
         self._listener.close()
 
     def _update_peers(self, configuration: SiteConfiguration) -> None:
-        previous, now = self._peers, read_instant()
-        peers = {
+        """A connection ends only with the approval of the certificate that it has presented."""
+        site_id, now = configuration.site_id, read_instant()
+        site = configuration.manifest.sites[site_id]
+        self._peers = peers = {
             key: peer for key, peer in configuration.peers.items() if key in self._engine.neighbors
         }
-        changed_ids = [
+        self.identity.pin_certificates(configuration.peers)
+        revoked_ids = [
             key
-            for key in previous.keys() & peers.keys()
-            if _get_endpoint(previous[key]) != _get_endpoint(peers[key])
+            for key, link in self._list_open_links()
+            if self.identity.neighbor_ids.get(link.neighbor_certificate) != key
         ]
-        self.machine.close_connections(changed_ids, now)
-        self.machine.set_neighbors(peers, now)
-        self._peers = peers
-        self._resolvers = {
-            key: [
-                Resolver(*item) for item in ((peer.host, peer.peer_port), *peer.replica_addresses)
-            ]
+        self.machine.close_connections(revoked_ids, now)
+        dialers = {
+            key: Dialer(site_id, key, list_routes(site, peer), uses_proxy=site.outbound_only)
             for key, peer in peers.items()
         }
+        self._dialers = dialers
+        self.machine.first_dial_ids = {
+            key for key, dialer in dialers.items() if site.outbound_only or dialer.has_relay
+        }
+        self.machine.set_neighbors(peers, now)
+        self._renewal_time, self._direct_dial_time = now.monotonic, now.monotonic
+
+    def _list_open_links(self) -> list[tuple[str, SocketLink]]:
+        return [
+            (key, cast(SocketLink, edge.connection.link))
+            for key, edge in self.edges.items()
+            if edge.connection
+        ]
+
+    def _handle_change(self, edge: Edge) -> None:
+        _log_change(edge)
+        if edge.connection:
+            self._dialers[edge.neighbor_id].confirm_connection()
+            self._renewal_time = min(self._renewal_time, read_monotonic() + RENEWAL_PERIOD_S)
+
+    def _renew_connections(self) -> None:
+        """Replace those that use a key which is about to be withdrawn, or a needless relay."""
+        now, self._renewal_time = read_instant(), math.inf
+        if is_direct_dial_due := now.monotonic >= self._direct_dial_time:
+            self._direct_dial_time = now.monotonic + DIRECT_DIAL_PERIOD_S
+        for key, link in self._list_open_links():
+            has_outdated_key = self._has_outdated_key(key, link)
+            if has_outdated_key or (link.is_relayed and is_direct_dial_due):
+                self.machine.renew_edge(key, now)
+            if has_outdated_key or link.is_relayed:
+                self._renewal_time = now.monotonic + RENEWAL_PERIOD_S
+
+    def _has_outdated_key(self, neighbor_id: str, link: SocketLink) -> bool:
+        """A relay pairs a neighbor that has switched its key only while this end waits there."""
+        if link.own_identity != self.identity.file_content:
+            return True
+        newest = self._peers[neighbor_id].certificates[-1].strip()
+        return link.is_relayed and link.neighbor_certificate != ssl.PEM_cert_to_DER_cert(newest)
 
     def _dial_neighbor(self, neighbor_id: str) -> list[Link]:
-        """Dial all replicas at once, since only one listens and another may be unreachable."""
-        links: list[Link] = []
-        errors = []
-        for resolver in self._resolvers[neighbor_id]:
-            try:
-                links.append(self._dial_address(neighbor_id, resolver))
-            except OSError as error:
-                errors.append(error)
-        if not links:
-            raise errors[0]
-        return links
-
-    def _dial_address(self, neighbor_id: str, resolver: Resolver) -> SocketLink:
-        family, address = resolver.get_address()
-        link = SocketLink(socket.socket(family), self._selector, self.identity, neighbor_id)
-        try:
-            with suppress(BlockingIOError):
-                link.socket.connect(address)
-        except OSError:  # SO_ERROR does not report an immediate failure, such as no route
-            link.close()
-            raise
-        return link
+        is_direct_only = False
+        if connection := self.edges[neighbor_id].connection:
+            link = cast(SocketLink, connection.link)
+            is_direct_only = not (link.is_relayed and self._has_outdated_key(neighbor_id, link))
+        return self._dialers[neighbor_id].open_links(self._selector, self.identity, is_direct_only)
 
     def _accept_connection(self, deadline: float) -> None:
         try:

@@ -60,9 +60,15 @@ class SocketLink:
         selector: selectors.BaseSelector,
         identity: TlsIdentity,
         dialed_id: str | None = None,
+        is_tls_server: bool = False,
     ) -> None:
+        """An accepted link is a TLS server. So is one of the two that a relay pairs."""
         configure_socket(tcp_socket)
         self.socket = tcp_socket
+        self.is_relayed = False
+        self.own_identity = identity.file_content
+        self.neighbor_certificate = b""  # in DER, once it is verified
+        self._is_tls_server = is_tls_server or dialed_id is None
         self._selector = selector
         self._identity = identity
         self._dialed_id = dialed_id
@@ -98,8 +104,8 @@ class SocketLink:
             raise OSError(code, os.strerror(code))
 
     def start_tls(self) -> None:
-        context = self._identity.select_context(self._dialed_id)
-        self._tls = context.wrap_bio(self._incoming, self._outgoing, self._dialed_id is None)
+        context = self._identity.select_context(None if self._is_tls_server else self._dialed_id)
+        self._tls = context.wrap_bio(self._incoming, self._outgoing, self._is_tls_server)
 
     def continue_handshake(self) -> str | None:
         self._read_socket()
@@ -116,7 +122,8 @@ class SocketLink:
             # An alert tells the peer why it was refused. The last flight leaves with the Hello.
             if self._tls.version() is None:
                 self._flush_ciphertext()
-        neighbor_id = self._identity.neighbor_ids.get(self._tls.getpeercert(True) or b"")
+        self.neighbor_certificate = self._tls.getpeercert(True) or b""
+        neighbor_id = self._identity.neighbor_ids.get(self.neighbor_certificate)
         if neighbor_id is None or self._dialed_id not in (None, neighbor_id):
             raise ssl.SSLError("the certificate is not the approved one for this neighbor")
         return neighbor_id
@@ -185,6 +192,9 @@ class SocketLink:
 
     def _flush_ciphertext(self) -> None:
         if ciphertext := self._outgoing.read():
-            self._write_count += 1
-            self._written_bytes += len(ciphertext)  # a failed sendall may have sent any part
-            self.socket.sendall(ciphertext)  # at most one frame is in flight, so it never blocks
+            self._write_socket(ciphertext)
+
+    def _write_socket(self, data: bytes) -> None:
+        self._write_count += 1
+        self._written_bytes += len(data)  # a failed sendall may have sent any part
+        self.socket.sendall(data)  # at most one frame is in flight, so it never blocks

@@ -12,6 +12,7 @@ from splitcast.engine.recovery import LostSpan
 from splitcast.errors import StorageError
 from splitcast.schema.problems import Problem
 from splitcast.schema.status import SiteStatus
+from splitcast.settings.subscription import get_subscription
 from splitcast.storage.common.environment import DATA_FILE
 from splitcast.storage.readings.store import MAP_SIZE, ReadingStore
 from splitcast.storage.steps.checkpoints import CheckpointStore
@@ -24,6 +25,7 @@ from splitcast.worker.monitors.loss_monitor import LossMonitor
 from splitcast.worker.monitors.neighbor_problems import (
     list_manifest_problems,
     list_neighbor_problems,
+    list_route_problems,
 )
 from splitcast.worker.runtime import SiteRuntime
 
@@ -100,7 +102,11 @@ class SiteMonitor:
             # A slow site reads its neighbors' frames late, so all of them look stale.
             if not (training_problems and problem.code == "neighbor_stale")
         )
-        status.add_problems(list_manifest_problems(status))
+        configuration = self._runtime.recorder.configuration
+        status.add_problems(list_route_problems(configuration))
+        # A signed excerpt keeps its revision until one concerns the site, so numbers prove nothing.
+        if not get_subscription(configuration):
+            status.add_problems(list_manifest_problems(status))
         recovery = self._runtime.engine.recovery
         loss_problems = self._losses.list_problems(recovery.has_listened, recovery.last_seen_time)
         status.add_problems([*training_problems, *self._space_problems, *loss_problems])

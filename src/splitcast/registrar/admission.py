@@ -1,0 +1,172 @@
+"""Decides which cards enter the manifest, and adds the links and edges of their invitations."""
+
+from collections.abc import Iterable
+
+import msgspec
+from msgspec import json
+
+from splitcast.errors import InputError, SplitcastError
+from splitcast.region import membership
+from splitcast.region.card_requests import CARD_PURPOSE, CardRequest, SignedRequest
+from splitcast.region.certificates import validate_certificate
+from splitcast.region.fingerprints import compute_fingerprint
+from splitcast.region.manifest import Manifest
+from splitcast.region.manifest_file import validate_site
+from splitcast.region.membership import SiteCard
+from splitcast.region.signatures import extract_public_key, is_signed
+from splitcast.registrar.state import Connections, OpenInvitation, RegistrarState
+
+MAX_CERTIFICATE_COUNT = 2
+MAX_CERTIFICATE_LENGTH = 4096
+MAX_DETECTOR_COUNT = 100_000
+MAX_HOST_LENGTH = 253
+
+
+class ForbiddenError(SplitcastError):
+    """The request's signer may not change the card."""
+
+
+def decode_request(body: bytes) -> tuple[SignedRequest, CardRequest]:
+    try:
+        signed = json.decode(body, type=SignedRequest)
+        return signed, json.decode(signed.content, type=CardRequest)
+    except (msgspec.MsgspecError, ValueError, RecursionError) as error:
+        raise InputError(f"the request is no signed card: {error}") from error
+
+
+def authenticate_request(
+    manifest: Manifest, state: RegistrarState, signed: SignedRequest, request: CardRequest, now: int
+) -> OpenInvitation | None:
+    """Return the invitation that the request uses, or None if a listed key has signed it."""
+    card = request.card
+    entry, invitation = manifest.sites.get(card.site_id), state.invitations.get(card.site_id)
+    listed_certificates = entry.certificates if entry else ()
+    if request.region_id not in ("", manifest.parameters.region_id):
+        raise ForbiddenError(f"the site has joined region {request.region_id}, which is another")
+    if invitation and is_signed(
+        invitation.public_key, signed.invitation_signature, CARD_PURPOSE, signed.content
+    ):
+        if listed_certificates:
+            raise ForbiddenError(f"site {card.site_id!r} has become a member since the invitation")
+        if invitation.expires_at <= now:
+            raise ForbiddenError("the invitation has expired; ask the maintainer for a new one")
+        if not _is_signed_by(card.certificates[:MAX_CERTIFICATE_COUNT], signed):
+            raise ForbiddenError("the card is not signed with the key of its certificate")
+        return invitation
+    if not (entry and _is_signed_by(listed_certificates, signed)):
+        raise ForbiddenError(
+            "the invitation is used, replaced or unknown; ask the maintainer for a new one"
+            if signed.invitation_signature
+            else f"the manifest lists no such key for site {card.site_id!r:.80}; ask the "
+            "maintainer for an invitation, and run `splitcast site enroll`"
+        )
+    is_current = request.region_id and request.revision >= state.card_revisions.get(card.site_id, 0)
+    if not is_current and card.build_entry(entry.neighbors) != entry:
+        raise ForbiddenError("the request is older than the site's published card")
+    return None
+
+
+class CardBatch:
+    """Cards that become one revision. Each costs only its own size, apart from `build_manifest`."""
+
+    def __init__(self, manifest: Manifest, state: RegistrarState) -> None:
+        self.cards: dict[str, SiteCard] = {}
+        self.enrolled_ids: set[str] = set()
+        self._manifest, self._state = manifest, state
+        self._detector_owners = membership.get_detector_owners(manifest)
+        self._certificate_owners = {
+            compute_fingerprint(certificate): site_id
+            for site_id, site in manifest.sites.items()
+            for certificate in site.certificates
+        }
+
+    def add_request(self, signed: SignedRequest, request: CardRequest, now: int) -> None:
+        """Raise ForbiddenError or InputError, and change nothing, if the card is refused."""
+        card, state = request.card, self._state
+        if card.site_id in self.cards:
+            if card == self.cards[card.site_id]:  # as from two replicas
+                return
+            raise InputError("another card of the site is being published; repeat the request")
+        invitation = authenticate_request(self._manifest, state, signed, request, now)
+        entry = self._manifest.sites.get(card.site_id)
+        is_current = request.revision >= state.card_revisions.get(card.site_id, 0)
+        if invitation is None and entry and not (request.region_id and is_current):
+            return  # a repetition of the published card
+        self._validate_card(card)
+        self.cards[card.site_id] = card
+        self._detector_owners |= dict.fromkeys(card.detectors, card.site_id)
+        fingerprints = map(compute_fingerprint, card.certificates)
+        self._certificate_owners |= dict.fromkeys(fingerprints, card.site_id)
+        if invitation:
+            del state.invitations[card.site_id]
+            own_ids = set(card.detectors)
+            links = state.link_sets.get(invitation.link_set, ())
+            own_links = (x for x in links if x.from_detector in own_ids or x.to_detector in own_ids)
+            edges = ((card.site_id, neighbor_id) for neighbor_id in invitation.edge_ids)
+            state.pending = Connections(
+                (*state.pending.links, *own_links), (*state.pending.edges, *edges)
+            )
+            self.enrolled_ids.add(card.site_id)
+
+    def build_manifest(self) -> Manifest:
+        """Return the next revision, and record it in the state."""
+        previous, cards = self._manifest, self.cards.values()
+        manifest = membership.add_sites(membership.update_detectors(previous, cards), cards)
+        manifest = membership.advance_revision(previous, self._add_connections(manifest))
+        for site_id in self.cards:
+            if manifest.sites[site_id] != previous.sites.get(site_id):
+                self._state.card_revisions[site_id] = manifest.revision
+        return manifest
+
+    def _add_connections(self, manifest: Manifest) -> Manifest:
+        """Only an enrollment completes a link, so no member gains an edge by listing a detector."""
+        owners, pending = membership.get_detector_owners(manifest), self._state.pending
+        links = {
+            link: None
+            for link in pending.links
+            if None not in (ends := (owners.get(link.from_detector), owners.get(link.to_detector)))
+            and self.enrolled_ids.intersection(ends)
+        }
+        edges = {edge for edge in pending.edges if manifest.sites.keys() >= set(edge)}
+        self._state.pending = Connections(
+            tuple(link for link in pending.links if link not in links),
+            tuple(edge for edge in pending.edges if edge not in edges),
+        )
+        if not (links or edges):
+            return manifest
+        return membership.change_edges(membership.add_links(manifest, tuple(links)), added=edges)
+
+    def _validate_card(self, card: SiteCard) -> None:
+        validate_site(card.site_id, card.build_entry())
+        hosts = (card.host, *(host for host, _ in (*card.replica_addresses, *card.relays)))
+        previous_certificates = (item.previous_certificate for item in card.endorsements)
+        if (
+            not 0 < len(card.certificates) <= MAX_CERTIFICATE_COUNT
+            or max(map(len, (*card.certificates, *previous_certificates))) > MAX_CERTIFICATE_LENGTH
+            or any(len(x.fingerprint) != 64 or len(x.signature) != 64 for x in card.endorsements)
+            or max(map(len, hosts)) > MAX_HOST_LENGTH
+            or not len(set(card.detectors)) == len(card.detectors) <= MAX_DETECTOR_COUNT
+            or not all(abs(a) <= 90 and abs(b) <= 180 for a, b in card.coordinates.values())
+        ):
+            raise InputError(
+                f"a card needs 1 to {MAX_CERTIFICATE_COUNT} certificates, at most "
+                f"{MAX_DETECTOR_COUNT:,} distinct detectors, and valid hosts and coordinates"
+            )
+        for certificate in card.certificates:
+            validate_certificate(certificate, card.site_id)
+            owner_id = self._certificate_owners.get(compute_fingerprint(certificate), card.site_id)
+            if owner_id != card.site_id:
+                raise ForbiddenError(f"the card lists a certificate of site {owner_id!r}")
+        for detector_id in card.detectors:
+            if (owner_id := self._detector_owners.get(detector_id, card.site_id)) != card.site_id:
+                raise ForbiddenError(
+                    f"detector {detector_id!r} belongs to site {owner_id!r}; if yours has the same "
+                    "id, run `splitcast site update --detectors FILE --qualify-ids`"
+                )
+
+
+def _is_signed_by(certificates: Iterable[str], signed: SignedRequest) -> bool:
+    return any(
+        is_signed(extract_public_key(certificate), signed.signature, CARD_PURPOSE, signed.content)
+        for certificate in certificates
+    )

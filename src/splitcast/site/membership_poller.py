@@ -1,0 +1,201 @@
+"""The server's thread that polls for signed revisions. Only a site that follows them imports it.
+
+A poll is a conditional GET per mirror, whose body is hashed and discarded. Only if that or the
+site's own card shows work does the thread run `admin/membership_refresh.py` as a process.
+"""
+
+import hashlib
+import logging
+import math
+import os
+import random
+import signal
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from email.message import Message
+from email.utils import parsedate_to_datetime
+from typing import NamedTuple
+
+from msgspec import DecodeError, json
+from msgspec.structs import replace
+
+from splitcast.region.downloads import DownloadError, get_site_file_name, iterate_chunks, open_url
+from splitcast.region.fingerprints import compute_fingerprint
+from splitcast.release import spawn_module
+from splitcast.schema.problems import Problem
+from splitcast.settings.site_configuration import SiteConfiguration
+from splitcast.settings.subscription import (
+    MANIFEST_NOT_REFRESHED,
+    Subscription,
+    compute_card_digest,
+    describe_problem,
+    get_subscription,
+    read_subscription,
+)
+from splitcast.system.memory_file import create_memory_file
+
+REFRESH_MODULE = "splitcast.admin.membership_refresh"
+REFRESH_TIMEOUT_S = 600.0
+MAX_RETRY_DELAY_S = 60.0
+WARNING_FAILURE_COUNT = 3  # consecutive polls; a server's restart raises no alert
+MAX_CONDITIONAL_POLL_COUNT = 30  # a mirror may replace a file by one with an earlier time
+MIN_VALIDATOR_AGE_S = 2  # Last-Modified has whole seconds, so a younger file may change unnoticed
+
+logger = logging.getLogger(__name__)
+
+
+class _CachedFile(NamedTuple):
+    digest: str
+    last_modified: str
+    use_count: int = 0
+
+
+class MembershipPoller:
+    """`run_polls` needs a thread. The other methods run on the event loop, and do not block."""
+
+    def __init__(self, get_configuration: Callable[[], SiteConfiguration]) -> None:
+        self._get_configuration = get_configuration
+        self._subscription = get_subscription(get_configuration())
+        self._subscription_changed = threading.Event()
+        self._files: dict[str, _CachedFile] = {}  # by URL
+        self._download_problems: list[Problem] = []
+        self._failure_count = 0
+        self._refresh_problems: list[Problem] = []
+        self._refreshed_work: object = None  # what the last refresh was started for
+        self._retry_time, self._retry_delay_s = math.inf, 0.0
+
+    def notice_configuration(self) -> None:
+        if (subscription := get_subscription(self._get_configuration())) != self._subscription:
+            self._subscription = subscription
+            self._subscription_changed.set()
+
+    def list_problems(self) -> list[Problem]:
+        configuration = self._get_configuration()
+        if (subscription := get_subscription(configuration)) is None:
+            return []
+        failures = {item.code: item for item in (*self._refresh_problems, *self._download_problems)}
+        return [*failures.values(), *_list_membership_problems(configuration, subscription)]
+
+    def run_polls(self) -> None:
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO, signal.SIGINT, signal.SIGTERM])
+        while True:
+            self._subscription_changed.clear()
+            try:
+                self._poll_mirrors(self._get_configuration())
+            except Exception as error:  # no answer of a mirror may end the site
+                self._record_failure(error)
+            delay_s = None
+            if subscription := self._subscription:
+                delay_s = subscription.poll_interval_s * random.uniform(0.8, 1)
+            self._subscription_changed.wait(delay_s)
+
+    def _poll_mirrors(self, configuration: SiteConfiguration) -> None:
+        directory = configuration.directory
+        if (subscription := read_subscription(directory)) is None:
+            return
+        digests, errors = set(), []
+        for url in subscription.urls:
+            try:
+                file_url = f"{url}/{get_site_file_name(configuration.site_id)}"
+                digests.add(self._fetch_digest(file_url, subscription.file_digest))
+            except DownloadError as error:
+                errors.append(error)
+        if not digests:
+            raise errors[0]
+        self._download_problems, self._failure_count = [], 0
+        work = (
+            digests - {subscription.file_digest},
+            subscription.has_unpublished_card(directory) and compute_card_digest(directory),
+            subscription.is_key_switch_due(),
+            subscription.accept_neighbors and list(_list_unapproved_ids(configuration)),
+        )
+        if not any(work):
+            self._refresh_problems, self._refreshed_work = [], None
+        elif work != self._refreshed_work or time.monotonic() >= self._retry_time:
+            self._retry_delay_s = 2 * self._retry_delay_s if work == self._refreshed_work else 1.0
+            self._retry_delay_s = min(self._retry_delay_s, MAX_RETRY_DELAY_S)
+            problems = _run_refresh_process(configuration)
+            for problem in set(problems).difference(self._refresh_problems):
+                logger.warning(problem.message)
+            self._refresh_problems, self._refreshed_work = problems, work
+            self._retry_time = time.monotonic() + self._retry_delay_s if problems else math.inf
+
+    def _fetch_digest(self, url: str, applied_digest: str) -> str:
+        cached, headers = self._files.get(url, _CachedFile("", "")), {}
+        is_usable = cached.last_modified and cached.use_count < MAX_CONDITIONAL_POLL_COUNT
+        if is_usable and cached.digest == applied_digest:
+            headers["If-Modified-Since"] = cached.last_modified
+        with open_url(url, headers) as response:
+            if response.status == 304:
+                self._files[url] = cached._replace(use_count=cached.use_count + 1)
+                return cached.digest
+            digest = hashlib.sha256()
+            for chunk in iterate_chunks(response):
+                digest.update(chunk)
+        self._files[url] = _CachedFile(digest.hexdigest(), _get_validator(response.headers))
+        return digest.hexdigest()
+
+    def _record_failure(self, error: Exception) -> None:
+        self._failure_count += 1
+        problem = describe_problem(MANIFEST_NOT_REFRESHED, error)
+        if self._failure_count < WARNING_FAILURE_COUNT:
+            problem = replace(problem, severity="info")
+        elif self._failure_count == WARNING_FAILURE_COUNT:
+            logger.warning(problem.message)
+        self._download_problems = [problem]
+
+
+def _get_validator(headers: Message) -> str:
+    """Return Last-Modified if any later change must have a later one (RFC 9110, 8.8.2.2)."""
+    with suppress(TypeError, ValueError, OverflowError):
+        modified = parsedate_to_datetime(headers.get("Last-Modified", ""))
+        age = parsedate_to_datetime(headers.get("Date", "")) - modified
+        if age.total_seconds() >= MIN_VALIDATOR_AGE_S:
+            return str(headers["Last-Modified"])
+    return ""
+
+
+def _run_refresh_process(configuration: SiteConfiguration) -> list[Problem]:
+    with open(create_memory_file("splitcast-refresh"), "rb") as result:
+        arguments = str(configuration.directory), str(os.getpid()), str(result.fileno())
+        pid = spawn_module(REFRESH_MODULE, arguments, [signal.SIGIO])
+        timer = threading.Timer(REFRESH_TIMEOUT_S, os.kill, (pid, signal.SIGKILL))
+        timer.daemon = True
+        timer.start()
+        _, wait_status = os.waitpid(pid, 0)
+        timer.cancel()
+        try:
+            return json.decode(result.read(), type=list[Problem])
+        except DecodeError:
+            cause = f"its process has exit status {os.waitstatus_to_exitcode(wait_status)}"
+            return [describe_problem(MANIFEST_NOT_REFRESHED, cause)]
+
+
+def _list_unapproved_ids(configuration: SiteConfiguration) -> Iterator[str]:
+    sites, settings = configuration.manifest.sites, configuration.settings
+    for neighbor_id in sites[configuration.site_id].neighbors:
+        is_excluded = neighbor_id in settings.blocked_neighbors or sites[neighbor_id].revoked
+        if not (is_excluded or neighbor_id in configuration.peers):
+            yield neighbor_id
+
+
+def _list_membership_problems(
+    configuration: SiteConfiguration, subscription: Subscription
+) -> Iterator[Problem]:
+    if subscription.is_removed:
+        message = f"revision {subscription.revision} of the manifest no longer lists this site"
+        remedy = "ask the region's maintainer; the site forecasts without neighbors"
+        yield Problem("site_removed", "warning", message, remedy)
+        return
+    if subscription.expires_at < time.time():
+        message = "the manifest's signature has expired, so a mirror may withhold a newer revision"
+        remedy = "ask the region's maintainer to run `splitcast region publish` again"
+        yield Problem("manifest_expired", "warning", message, remedy)
+    for neighbor_id in _list_unapproved_ids(configuration):
+        certificates = configuration.manifest.sites[neighbor_id].certificates
+        fingerprints = " or ".join(map(compute_fingerprint, certificates))
+        message = f"neighbor {neighbor_id} with fingerprint {fingerprints} awaits your consent"
+        remedy = "compare the fingerprint, and run `splitcast site approve`, or `site block`"
+        yield Problem("neighbor_awaiting_consent", "warning", message, remedy, neighbor_id)

@@ -1,0 +1,198 @@
+"""Invitations, and what a member may change through the registrar."""
+
+import http.client
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from splitcast.admin.membership_refresh import sign_card
+from splitcast.errors import InputError
+from splitcast.region.card_requests import (
+    CardRequest,
+    decode_invitation,
+    send_request,
+    sign_request,
+)
+from splitcast.region.downloads import DownloadError, download_file
+from splitcast.region.manifest_file import read_manifest
+from splitcast.region.membership import read_card
+from splitcast.region.signatures import decode_site_key
+from splitcast.settings.site_configuration import read_settings
+from splitcast.settings.subscription import read_subscription, write_subscription
+from tests.support.cluster import wait_until
+from tests.support.membership import (
+    MANIFEST,
+    get_fingerprint,
+    get_peer_ids,
+    invoke,
+    run_registrar,
+    write_detectors,
+)
+
+
+def invite_site(site_id, options="--links links.csv"):
+    return invoke(f"region invite {MANIFEST} {site_id} {options}")
+
+
+def enroll_site(site_id, invitation=None, directory=None):
+    invitation = invitation or invite_site(site_id)
+    detectors = write_detectors(site_id)
+    return invoke(f"site enroll {directory or site_id} {invitation} --detectors {detectors} --yes")
+
+
+@pytest.fixture(autouse=True)
+def url(tmp_path, monkeypatch):
+    """Neighbors a and b have enrolled, and have approved each other."""
+    monkeypatch.chdir(tmp_path)
+    invoke(f"region init {MANIFEST} --time-zone UTC")
+    Path("links.csv").write_text("from_detector,to_detector\na4,a5\na5,b0\nb5,c0\n")
+    with run_registrar() as url:
+        for site_id in "ab":
+            enroll_site(site_id)
+        invoke("site refresh a")
+        invoke("site approve a --yes")
+        yield url
+
+
+def send_card(url, signer, card):
+    manifest = read_manifest(MANIFEST)
+    request = CardRequest(
+        card=card, region_id=manifest.parameters.region_id, revision=manifest.revision
+    )
+    key = decode_site_key(Path(signer, "identity.pem").read_bytes())
+    send_request(url, sign_request(request, key))
+
+
+def test_enrollment_adds_the_links_whose_other_end_exists():
+    assert len(read_manifest(MANIFEST).links) == 2
+    enroll_site("c", invite_site("c", "--neighbor a"))  # b's invitation had the link to c
+    assert get_peer_ids("c") == {"a", "b"}
+    invoke("site refresh a")
+    assert get_peer_ids("a") == {"b"}  # the registrar adds no recipient
+
+
+def test_invitation_works_once_and_can_be_repeated_by_its_site():
+    invitation = invite_site("c")
+    enroll_site("c", invitation)
+    with pytest.raises(DownloadError, match="used, replaced or unknown"):
+        enroll_site("c", invitation, "thief")
+    enroll_site("c", invitation)
+    invoke(f"region remove {MANIFEST} c")
+    with pytest.raises(DownloadError, match="used, replaced or unknown"):
+        enroll_site("c", invitation)
+
+
+def test_concurrent_uses_of_an_invitation_admit_one(url):
+    invitation = decode_invitation(invite_site("c"))
+    for index in range(4):
+        invoke(f"site init c{index} --site-id c --detectors {write_detectors('c')}")
+    requests = [sign_card(Path(f"c{index}"), invitation) for index in range(4)]
+    with ThreadPoolExecutor(4) as executor:
+        futures = [executor.submit(send_request, url, request) for request in requests]
+    assert sum(future.exception() is None for future in futures) == 1
+
+
+def test_expired_replaced_or_incomplete_invitation_is_refused():
+    replaced = invite_site("c")
+    expired = invite_site("c", "--valid-hours 0")
+    with pytest.raises(DownloadError, match="has expired"):
+        enroll_site("c", expired)
+    with pytest.raises(DownloadError, match="used, replaced or unknown"):
+        enroll_site("c", replaced)
+    with pytest.raises(InputError, match="incomplete"):
+        enroll_site("c", invite_site("c")[:-4])
+    assert "c" not in read_manifest(MANIFEST).sites
+
+
+def test_invitation_admits_only_its_site_id(url):
+    invitation = decode_invitation(invite_site("c"))
+    invite_site("d")
+    invoke(f"site init d --site-id d --detectors {write_detectors('d')}")
+    with pytest.raises(DownloadError, match="used, replaced or unknown"):
+        send_request(url, sign_card(Path("d"), invitation))
+
+
+def test_member_changes_only_its_own_card(url):
+    manifest = read_manifest(MANIFEST)
+    own, other = (read_card(Path(site_id, "card.toml")) for site_id in "ab")
+    for card, cause in [
+        (replace(other, host="a.example.org"), "no such key"),
+        (replace(other, certificates=own.certificates), "no such key"),
+        (replace(own, site_id="c", detectors=("c0",)), "no such key"),
+        (replace(own, detectors=(*own.detectors, "b0")), "belongs to site 'b'"),
+        (replace(own, certificates=(*own.certificates, *other.certificates)), "of site 'b'"),
+        (replace(own, detectors=("a0", "a0")), "distinct detectors"),
+        (replace(own, certificates=("text",)), "invalid certificate"),
+        (replace(own, host="no host"), "neither an IP address"),
+    ]:
+        with pytest.raises(DownloadError, match=cause):
+            send_card(url, "a", card)
+    send_card(url, "a", replace(own, coordinates={"b0": (1.0, 2.0)}))
+    assert read_manifest(MANIFEST) == manifest
+
+
+def test_member_gains_no_edge_by_listing_the_detector_of_a_pending_link(url):
+    card = read_card(Path("a/card.toml"))
+    invoke(f"region disconnect {MANIFEST} a b")
+    send_card(url, "a", replace(card, detectors=(*card.detectors, "c0")))
+    assert read_manifest(MANIFEST).sites["a"].neighbors == ()
+
+
+def test_one_command_moves_a_site_and_a_replay_cannot_undo_it(url):
+    invoke("site update a --advertise-host first.example.org")
+    recorded = sign_card(Path("a"))
+    invoke("site update a --advertise-host second.example.org")
+    with pytest.raises(DownloadError, match="older than the site's published card"):
+        send_request(url, recorded)
+    invoke("site refresh b")
+    assert read_manifest(Path("b/region.toml")).sites["a"].host == "second.example.org"
+
+
+def test_one_command_changes_the_detectors():
+    invoke(f"site update a --detectors {write_detectors('a', 8)}")
+    for site_id in "ab":
+        invoke(f"site refresh {site_id}")
+        assert "a7" in read_manifest(Path(site_id, "region.toml")).sites["a"].detectors
+
+
+def test_rotation_finishes_by_itself_after_its_delay():
+    old_fingerprint = get_fingerprint("b")
+    invoke("site rotate-certificate b")
+    subscription = read_subscription(Path("b"))
+    assert subscription.key_switch_time > 0
+    assert get_fingerprint("b") == old_fingerprint
+    write_subscription(Path("b"), replace(subscription, key_switch_time=1.0))
+    for site_id in "bba":
+        invoke(f"site refresh {site_id}")
+    assert get_fingerprint("b") != old_fingerprint
+    assert read_settings(Path("a")).approved_fingerprints == {"b": (get_fingerprint("b"),)}
+
+
+def test_revocation_stops_a_thief_who_has_rotated_the_key(url):
+    invoke("site rotate-certificate b")
+    invoke(f"region revoke {MANIFEST} b")
+    wait_until(lambda: invoke("site refresh a") and not get_peer_ids("a"))
+    with pytest.raises(DownloadError, match="no such key"):
+        send_card(url, "b", read_card(Path("b/card.toml")))
+
+    invoke("site rotate-certificate b --stolen")
+    invoke(f"site enroll b {invite_site('b', '')}")
+    invoke("site refresh a")
+    assert get_peer_ids("a") == set()
+    invoke(f"site approve a {get_fingerprint('b')}")
+    assert get_peer_ids("a") == {"b"}
+    assert len(read_manifest(MANIFEST).links) == 2
+
+
+def test_registrar_serves_only_published_files_and_survives_bad_requests(url):
+    for path in ("/", "/sites/", "/../region.maintainer-key", "/sites/../../region.toml"):
+        with pytest.raises(DownloadError, match="404"):
+            download_file(url + path)
+    for body, length, status in [(b"{", "1", 400), (b"[" * 9999, "9999", 400), (b"", "-1", 413)]:
+        with closing(http.client.HTTPConnection(url.removeprefix("http://"))) as connection:
+            connection.request("POST", "/cards", body, {"Content-Length": length})
+            assert connection.getresponse().status == status
+    enroll_site("c")
