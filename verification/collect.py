@@ -23,8 +23,15 @@ SITE_COMMAND = [sys.executable, "-m", "splitcast", "site"]
 AUDIT_DELAY_S = 11.0
 
 
+def read_audit(site: Site) -> dict:
+    return json.loads(subprocess.check_output([*SITE_COMMAND, "audit", site.directory, "--json"]))
+
+
 def read_saved_steps(site: Site) -> list[SavedStep]:
-    audit = json.loads(subprocess.check_output([*SITE_COMMAND, "audit", site.directory, "--json"]))
+    return list_saved_steps(read_audit(site))
+
+
+def list_saved_steps(audit: dict) -> list[SavedStep]:
     return [
         SavedStep(
             step=entry["step"],
@@ -33,6 +40,7 @@ def read_saved_steps(site: Site) -> list[SavedStep]:
                 (item["neighbor"], item["batch_step"]) for item in entry["gradients_applied"]
             ],
             recipients=sorted({message["neighbor"] for message in entry["messages_sent"]}),
+            trained_blocks=entry.get("trained_blocks", []),
         )
         for entry in audit["steps"]
     ]

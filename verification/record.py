@@ -162,6 +162,7 @@ class SavedStep(msgspec.Struct, frozen=True, array_like=True):
     update_count: int
     gradients: list[tuple[str, int]]  # (neighbor_id, batch_step) of each applied gradient
     recipients: list[str]
+    trained_blocks: list[str] = []  # their ids
 
 
 class SiteEvidence(msgspec.Struct, frozen=True):

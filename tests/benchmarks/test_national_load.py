@@ -19,10 +19,8 @@ from benchmarks.reference_load.national.layout import generate_layout, plan_requ
 from benchmarks.reference_load.national.scenario import compute_p99_ms
 from benchmarks.reference_load.national.traffic import NationalTraffic
 from benchmarks.reference_load.report import NATIONAL_SERVICE_LEVEL, meets_service_level
-from splitcast.protocol.messages import BATCH_SIZE
 from splitcast.region.parameters import create_parameters
 from splitcast.region.topology import build_manifest
-from tests.model.support import LockstepRegion
 from tests.support.cluster import reserve_ports
 from tests.support.compiler import requires_compiler
 from verification.load_generator.runner import Workload, split_site_loads
@@ -80,7 +78,7 @@ def test_hub_feed_comes_in_100_posts_that_hold_each_live_detector_once():
 
     detectors = manifest.sites[layout.hub_id].detectors
     posted_ids = [detectors[column] for stream in streams for column in stream.columns]
-    assert posted_ids == layout.list_live_detectors(layout.hub_id)
+    assert sorted(posted_ids) == layout.list_live_detectors(layout.hub_id)
     assert [stream.delay_s for stream in streams] == pytest.approx(60 + 0.6 * np.arange(100))
 
 
@@ -125,22 +123,26 @@ def test_stream_sends_missed_hours_in_parts_and_repeats_a_failed_post(monkeypatc
 def test_only_distinct_and_complete_batches_count(first_step, is_trained, expected):
     update_counts = np.cumsum([is_trained(step) for step in range(2000)])
     log = [
-        SavedStep(step, count, [("a", step - 1)] * is_trained(step - 1), [])
+        SavedStep(
+            step, count, [("a", step - 1)] * is_trained(step - 1), [], ["x"] * is_trained(step)
+        )
         for step, count in enumerate(update_counts)
     ]
     window = BatchWindow(PARAMETERS, range(first_step, first_step + 140))
     assert window.compute_edge_rates(log, ["a", "silent"]) == {"a": expected, "silent": 0}
-    assert window.compute_detector_rate(log) == expected
+    assert window.compute_detector_rate(log, {"x": ["d"]}, ["d"]) == expected
 
 
-def test_update_trains_every_detector():
-    """BatchWindow.compute_detector_rate relies on this.
-
-    If an update trains only some detectors, the audit log must name them, and that method read it.
-    """
-    region = LockstepRegion({"a": 1500, "b": 3})
-    for step in range(3):
-        assert region.encode_batch("a", step).samples.label_count == 1500 * BATCH_SIZE * 3
+def test_detector_rate_is_that_of_the_least_trained_block_with_a_live_detector():
+    blocks = {"old": ["a"], "new": ["a", "added"], "slow": ["b"], "idle": ["dead"]}
+    log = [
+        SavedStep(step, step, [], [], ["old" if step < 1080 else "new", *["slow"] * (step % 2)])
+        for step in range(2000)
+    ]
+    window = BatchWindow(PARAMETERS, range(1000, 1200))
+    assert window.compute_detector_rate(log, blocks, ["a"]) == 15
+    assert window.compute_detector_rate(log, blocks, ["a", "b"]) == 7.5
+    assert window.compute_detector_rate(log, blocks, ["a", "unknown"]) == 0
 
 
 def test_neighbor_use_includes_the_neighbors_without_a_column():

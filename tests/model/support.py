@@ -5,8 +5,12 @@ from itertools import pairwise
 import numpy as np
 
 from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.model.config import ModelConfig
+from splitcast.model.edge_layout import compute_edge_slots
+from splitcast.model.site_layout import SiteLayout
 from splitcast.model.site_model import SiteModel
+from splitcast.region.blocks import partition_blocks
 from splitcast.region.manifest import Link, Manifest, SiteEntry
 from splitcast.schema.readings import ReadingBlock
 from tests.history.support import DAY_S, NOON, add_flows, create_parameters, get_labels
@@ -24,6 +28,19 @@ def create_manifest(detector_counts, **fields):
     detectors = [name for site in sites.values() for name in site.detectors]
     road = sorted(detectors, key=lambda name: int(name[-3:]) // 3)
     links = tuple(Link(*pair, 500.0) for pair in pairwise(road))
+    return Manifest(parameters=create_parameters(**fields), sites=sites, links=links)
+
+
+def create_hub_manifest(detector_count, leaf_count, **fields):
+    """The road of site "hub" has evenly spaced exits, each to a leaf of 6 detectors."""
+    road = tuple(f"hub{index:04}" for index in range(detector_count))
+    leaves = {f"leaf{index:02}-": index for index in range(leaf_count)}
+    sites, pairs = {"hub": SiteEntry(detectors=road, neighbors=tuple(leaves))}, [*pairwise(road)]
+    for leaf_id, index in leaves.items():
+        detectors = tuple(f"{leaf_id}{number:03}" for number in range(6))
+        sites[leaf_id] = SiteEntry(detectors=detectors, neighbors=("hub",))
+        pairs += pairwise([road[index * detector_count // leaf_count], *detectors])
+    links = tuple(Link(*pair, 500.0) for pair in pairs)
     return Manifest(parameters=create_parameters(**fields), sites=sites, links=links)
 
 
@@ -60,15 +77,22 @@ def add_speeds(history, end, speeds):
     history.add_readings(ReadingBlock(timestamps, history.detector_ids, {"speed": speeds}))
 
 
+def create_layout(manifest, site_id):
+    partition = partition_blocks(manifest.sites[site_id].detectors, manifest.links)
+    return SiteLayout(manifest, site_id, partition, compute_edge_slots(manifest, site_id, 3))
+
+
 class LockstepRegion:
     """Sites that exchange embeddings without delay or quantization."""
 
-    def __init__(self, detector_counts, config=None, **fields):
-        self.manifest = manifest = create_manifest(detector_counts, **{"replay": True} | fields)
+    def __init__(self, detector_counts, config=None, manifest=None, **fields):
+        manifest = manifest or create_manifest(detector_counts, **{"replay": True} | fields)
+        self.manifest = manifest
         self.models, self.histories = {}, {}
         for seed, (site_id, site) in enumerate(manifest.sites.items()):
-            self.models[site_id] = SiteModel(manifest, site_id, config or ModelConfig())
-            self.histories[site_id] = History(manifest.parameters, site.detectors)
+            partition = partition_blocks(site.detectors, manifest.links)
+            self.models[site_id] = SiteModel(manifest, site_id, config or ModelConfig(), partition)
+            self.clear_history(site_id)
             flows = generate_flows(
                 len(site.detectors), 7, manifest.parameters.interval_s, seed=seed
             )
@@ -84,12 +108,20 @@ class LockstepRegion:
 
     def clear_history(self, site_id):
         detector_ids = self.manifest.sites[site_id].detectors
-        self.histories[site_id] = History(self.manifest.parameters, detector_ids)
+        parameters, partition = (
+            self.manifest.parameters,
+            partition_blocks(detector_ids, self.manifest.links),
+        )
+        self.histories[site_id] = (
+            SiteHistory(parameters, detector_ids, partition=partition)
+            if partition[1:]
+            else History(parameters, detector_ids)
+        )
         return self.histories[site_id]
 
-    def train_steps(self, step_count):
+    def train_steps(self, step_count, first_step=0):
         returned = {site_id: [] for site_id in self.models}
-        for step in range(step_count):
+        for step in range(first_step, first_step + step_count):
             batches = {site_id: self.encode_batch(site_id, step) for site_id in self.models}
             embeddings = {site_id: batch.embeddings for site_id, batch in batches.items()}
             gradients = {}

@@ -132,7 +132,7 @@ def test_returned_gradient_does_not_depend_on_low_count_labels():
     region = train_region([3] * 3 + [99] * 6)
     batch = region.encode_batch("a", find_full_batch(region))
     expected = compute_returned_gradient(region, batch)
-    batch.samples.targets[..., np.arange(9 * BATCH_SIZE) % 9 < 3] += 100
+    batch.samples.blocks[0].targets[..., np.arange(9 * BATCH_SIZE) % 9 < 3] += 100
     assert expected.any()
     assert_array_equal(compute_returned_gradient(region, batch), expected)
 
@@ -150,5 +150,5 @@ def test_raised_low_count_hides_the_counts_just_above_the_default(low_count, is_
     for count in range(6, 15):
         add_flows(region.histories["a"], NOON + 300, [[count, 10, 10, 10, 10, 10]])
         live = region.models["a"].create_forecaster().encode_live(region.histories["a"], NOON + 300)
-        embeddings.add(live.embeddings[0, 0, :2].tobytes())
+        embeddings.add(arrange_slots(live.embeddings, np.True_, 0)[..., :2].tobytes())
     assert (len(embeddings) <= 2) == is_hidden

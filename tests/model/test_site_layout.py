@@ -1,27 +1,39 @@
+from itertools import chain
+
 import numpy as np
 import pytest
+from msgspec.structs import astuple, replace
 
+from splitcast.model.edge_layout import SLOT_COUNT, compute_edge_slots
 from splitcast.model.road_graph import partition_detectors
-from splitcast.model.site_layout import MAX_BLOCK_SIZE, SLOT_COUNT, SiteLayout
 from splitcast.region.topology import extract_site_manifests
-from tests.model.support import create_manifest
+from tests.model.support import create_hub_manifest, create_layout, create_manifest
 
 
 @pytest.mark.parametrize("detector_count", [3, 4, 46, 49, 200])
 def test_slots_are_disjoint_and_pool_at_least_three_detectors(detector_count):
-    layout = SiteLayout(create_manifest({"a": detector_count, "b": 9}), "a", 3)
-    members = layout.membership @ layout.slot_selection
-    assert members.sum(axis=1).max() == 1
-    assert members.sum() >= min(detector_count, 3 * SLOT_COUNT)
-    assert not set(members.sum(axis=0)) & {1, 2}
+    groups = compute_edge_slots(create_manifest({"a": detector_count, "b": 9}), "a", 3)["b"].sent
+    members = [*chain(*groups)]
+    assert len(groups) == SLOT_COUNT
+    assert len(set(members)) == len(members) >= min(detector_count, 3 * SLOT_COUNT)
+    assert not set(map(len, groups)) & {1, 2}
 
 
 def test_receiver_is_nearest_to_the_slot_in_which_the_sender_pools_the_next_detector():
     manifests = extract_site_manifests(create_manifest({"a": 12, "b": 90, "c": 6}))
-    receiver, sender = (SiteLayout(manifests[name], name, 3) for name in "ab")
-    members = sender.membership @ sender.slot_selection[:, :SLOT_COUNT]
+    closeness = create_layout(manifests["a"], "a").blocks[0].compute_closeness()
+    sent = compute_edge_slots(manifests["b"], "b", 3)["a"].sent
     # The road runs from a011 to b009, and direction 0 looks downstream.
-    assert members[9, receiver.closeness[0, 12:, 11].argmax()] == 1
+    assert "b009" in sent[closeness[0, 12:, 11].argmax()]
+
+
+def test_both_ends_derive_the_same_slots_and_no_detector_is_in_two_groups():
+    manifests = extract_site_manifests(create_hub_manifest(900, 12))
+    edges = compute_edge_slots(manifests["hub"], "hub", 3)
+    for leaf_id, slots in edges.items():
+        assert compute_edge_slots(manifests[leaf_id], leaf_id, 3)["hub"] == slots[::-1]
+    members = [*chain(*{group for slots in edges.values() for group in slots.sent})]
+    assert len(set(members)) == len(members) > 300
 
 
 @pytest.mark.parametrize("has_links", [True, False])
@@ -37,9 +49,26 @@ def test_retiring_a_detector_changes_few_groups(has_links):
     assert np.mean(changed_counts) < 0.2 * len(groups)
 
 
-def test_large_site_has_arrays_of_linear_size():
-    small, large = (SiteLayout(create_manifest({"a": n, "b": 9}), "a", 3) for n in (500, 2000))
-    assert large.block_size <= MAX_BLOCK_SIZE
-    assert large.detector_indices[large.columns].tolist() == list(range(2000))
-    for name in ("closeness", "membership"):
-        assert getattr(large, name).size <= 4.1 * getattr(small, name).size
+def test_manifest_without_one_detector_keeps_most_slots_at_their_indexes():
+    manifest, changed_counts = create_manifest({"a": 90, "b": 9}), []
+    site, expected = manifest.sites["a"], compute_edge_slots(manifest, "a", 3)["b"].sent
+    for retired in chain(*expected):
+        remaining = replace(site, detectors=tuple(x for x in site.detectors if x != retired))
+        changed = replace(manifest, sites=manifest.sites | {"a": remaining})
+        groups = compute_edge_slots(changed, "a", 3)["b"].sent
+        changed_counts.append(sum(x != y for x, y in zip(groups, expected, strict=True)))
+    assert np.median(changed_counts) < SLOT_COUNT / 2
+
+
+def test_each_neighbor_of_a_hub_is_attended_to_by_a_few_blocks_that_include_the_linked_one():
+    manifest = create_hub_manifest(4000, 40)
+    layout = create_layout(manifest, "hub")
+    for neighbor_index, leaf_id in enumerate(manifest.sites["hub"].neighbors):
+        linked_id = next(x for x, y, _ in map(astuple, manifest.links) if y == f"{leaf_id}000")
+        blocks = [
+            x
+            for x, y in zip(layout.blocks, layout.block_neighbors, strict=True)
+            if neighbor_index in y
+        ]
+        assert len(blocks) <= 3
+        assert any(linked_id in block.detector_ids for block in blocks)

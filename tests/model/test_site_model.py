@@ -8,8 +8,10 @@ from splitcast.history.baselines import predict_persistence
 from splitcast.model.batches import BatchCache
 from splitcast.model.config import ModelConfig
 from splitcast.model.parameters import ParameterLayout, load_pretrained_weights
-from splitcast.model.trainable import Description
+from splitcast.model.saved_state import Description, get_block_prefix
+from splitcast.model.trainable import build_term_layout
 from splitcast.protocol.batch_schedule import LIVE_CYCLE_COUNT
+from splitcast.region.blocks import compute_block_id
 from splitcast.schema.readings import ReadingBlock
 from splitcast.simulation.traffic import generate_site_readings
 from tests.history.support import MONDAY
@@ -37,7 +39,13 @@ def region(trained_states):
 def get_tensors(model):
     state = model.get_state()
     description = msgspec.json.decode(state["description"].tobytes(), type=Description)
-    return ParameterLayout(description.shapes).create_views(state["weights"].copy()), description
+    tensors = ParameterLayout(description.shapes).create_views(state["weights"])
+    (block,) = description.blocks
+    layout = build_term_layout(
+        len(tensors["online.input"]), len(block.detector_ids), len(block.slot_ids)
+    )
+    terms = state[get_block_prefix(compute_block_id(block.detector_ids)) + "weights"]
+    return tensors | {f"online.{x}": y for x, y in layout.create_views(terms).items()}, description
 
 
 def measure_next_day_error(region, fed_sites, use_neighbors=True):
@@ -172,12 +180,12 @@ def test_extreme_neighbor_values_leave_the_fallback_accurate(region, value):
 def test_returned_gradient_depends_only_on_the_sign_of_the_errors(region, trained_states):
     batches = ([region.encode_batch(name, step) for name in "ab"] for step in range(100))
     batch, other = next(
-        x for x in batches if x[0].samples.uses_neighbors.all() and x[1].embeddings.any()
+        x for x in batches if x[0].samples.blocks[0].uses_neighbors.all() and x[1].embeddings.any()
     )
     embeddings = other.embeddings
     gradients = []
     for target in (100, 200):
-        batch.samples.targets[:] = target
+        batch.samples.blocks[0].targets[:] = target
         region.models["a"].load_state(trained_states["a"])
         mask = np.ones(embeddings.shape[:2], bool)
         gradients.append(region.models["a"].train_batch(batch, embeddings, mask, []).gradients)
@@ -200,9 +208,13 @@ def test_parameters_follow_their_ids_when_detectors_and_neighbors_change(region,
     assert_array_equal(new["online.input"], old["online.input"])
     assert_array_equal(new["online.detector_bias"][..., :6], old["online.detector_bias"])
     assert not new["online.detector_bias"][..., 6:].any()
-    slot_index = new_ids.slot_ids.index(old_ids.slot_ids[0])
-    assert slot_index > 0
-    assert_array_equal(new["online.slot_keys"][..., slot_index], old["online.slot_keys"][..., 0])
+    old_index, slot_index = (
+        x.blocks[0].slot_ids.index("b000,b001,b002") for x in (old_ids, new_ids)
+    )
+    assert slot_index > old_index
+    assert_array_equal(
+        new["online.slot_keys"][..., slot_index], old["online.slot_keys"][..., old_index]
+    )
 
 
 @pytest.mark.parametrize("version", [3.0, 4.0])
@@ -276,8 +288,7 @@ def test_live_sites_prepare_their_next_batches_at_different_steps(monkeypatch):
         BatchCache, "_prepare_batches", lambda *x: steps.append(step) or prepare(*x)
     )
     for step in range(64, 128):
-        for site_id in region.models:
-            region.encode_batch(site_id, step)
+        region.train_steps(1, step)
     assert len(steps) == 6
     assert len(set(steps)) >= 4
 
@@ -287,13 +298,16 @@ def test_shedding_site_prepares_only_the_batches_that_it_uses_and_each_once(monk
     expected = {step: complete.encode_batch("a", step).samples for step in range(384, 448)}
     prepare, numbers = BatchCache._prepare_batches, []
     monkeypatch.setattr(
-        BatchCache, "_prepare_batches", lambda *x: numbers.extend(x[3]) or prepare(*x)
+        BatchCache,
+        "_prepare_batches",
+        lambda *x: numbers.extend(y.number for y in x[3]) or prepare(*x),
     )
     for step in range(0, 384, 12):
-        shedding.encode_batch("a", step)
+        batch = shedding.encode_batch("a", step)
+        shedding.models["a"].train_batch(batch, batch.embeddings, np.ones((1, 2), bool), [])
     assert [number for number in numbers if 32 <= number < 48] == [32, 36, 40, 44]
     for step, expected_batch in expected.items():
         batch = shedding.encode_batch("a", step).samples
         assert np.array_equal(batch.origins, expected_batch.origins)
-        assert np.allclose(batch.features, expected_batch.features, atol=1e-5)
+        assert np.allclose(batch.chunks[0].features, expected_batch.chunks[0].features, atol=1e-5)
     assert len(numbers) == len(set(numbers))

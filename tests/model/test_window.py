@@ -6,7 +6,6 @@ from numpy.testing import assert_allclose, assert_array_equal
 
 from splitcast.history.history import History
 from splitcast.model.samples import SampleReader
-from splitcast.model.site_layout import SiteLayout
 from splitcast.model.window import TRAINING_LAGS, read_window
 from tests.model.support import DAY_S, NOON, add_flows, create_manifest, generate_flows
 
@@ -16,7 +15,7 @@ MANIFEST = create_manifest({"a": 3}, history_days=21, time_zone="Europe/Berlin")
 def create_reader(flows, end=NOON):
     history = History(MANIFEST.parameters, MANIFEST.sites["a"].detectors)
     add_flows(history, end, flows)
-    return SampleReader(history, SiteLayout(MANIFEST, "a", 3))
+    return SampleReader(history)
 
 
 @pytest.mark.parametrize("hidden_s", [0, 600, 6 * 3600])

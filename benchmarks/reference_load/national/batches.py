@@ -6,11 +6,13 @@ only complete batches: those whose steps all lie in it.
 """
 
 from collections import defaultdict
-from itertools import pairwise
+from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
 
 from splitcast.protocol.batch_schedule import get_batch_number
+from splitcast.region.blocks import compute_block_id, partition_blocks
+from splitcast.region.manifest import Manifest
 from splitcast.schema.region_parameters import RegionParameters
 from verification.record import SavedStep
 
@@ -42,12 +44,27 @@ class BatchWindow:
                 batch_steps[neighbor_id].append(batch_step)
         return {key: self._compute_rate(batch_steps[key]) for key in neighbors}
 
-    def compute_detector_rate(self, log: list[SavedStep]) -> float:
-        """Return the rate of the site's least trained detector.
+    def compute_detector_rate(
+        self, log: list[SavedStep], blocks: Mapping[str, Sequence[str]], detector_ids: Iterable[str]
+    ) -> float:
+        """Return the lowest rate of detector_ids. `blocks` has the members by block id.
 
-        The log names no detectors, since an update trains all of them on the batch of its step.
-        test_update_trains_every_detector fails once that no longer holds.
+        A detector is in several of those blocks if its block changed during the run.
         """
-        return self._compute_rate(
-            [entry.step for last, entry in pairwise(log) if entry.update_count > last.update_count]
+        steps, block_ids = defaultdict(list), defaultdict(tuple)
+        for entry in log:
+            for block_id in entry.trained_blocks:
+                steps[block_id].append(entry.step)
+        for block_id, members in blocks.items():
+            for key in members:
+                block_ids[key] += (block_id,)
+        return min(
+            self._compute_rate([step for block_id in own_ids for step in steps[block_id]])
+            for own_ids in {block_ids[key] for key in detector_ids}
         )
+
+
+def list_blocks(manifest: Manifest, site_id: str) -> dict[str, Sequence[str]]:
+    """Return the members of the blocks with which a site starts, by block id."""
+    partition = partition_blocks(manifest.sites[site_id].detectors, manifest.links)
+    return {f"{compute_block_id(members):08x}": members for members in partition}

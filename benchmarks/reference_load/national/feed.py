@@ -20,6 +20,7 @@ import numpy as np
 
 from benchmarks.reference_load.national.layout import INTERVAL_S, Layout
 from benchmarks.reference_load.national.traffic import NationalTraffic
+from splitcast.model.road_graph import order_detectors
 from splitcast.region.manifest import Manifest
 from splitcast.schema.readings import ReadingBlock
 from splitcast.schema.time_grid import HOUR_S
@@ -110,14 +111,22 @@ def plan_streams(
     starts: dict[str, int],
     hub_post_count: int,
     omitted_detectors: Container[str],
+    is_scattered: bool = False,
 ) -> list[Stream]:
-    """The hub's streams have equal numbers of detectors, and are spread evenly over the minute."""
+    """The hub's streams have equal numbers of detectors, and are spread evenly over the minute.
+
+    Each has a stretch of road, like a roadside concentrator. With is_scattered, it has consecutive
+    ids instead, which the synthetic topology deals among all roads of the site.
+    """
     streams = []
     for site in region.sites:
         source = SiteSource(NationalTraffic(layout, manifest, site.site_id))
+        detectors = manifest.sites[site.site_id].detectors
+        indexes = {key: column for column, key in enumerate(detectors)}
+        is_ordered = site.site_id == layout.hub_id and not is_scattered
         columns = [
-            column
-            for column, key in enumerate(manifest.sites[site.site_id].detectors)
+            indexes[key]
+            for key in (order_detectors(detectors, manifest.links) if is_ordered else detectors)
             if key not in layout.dead_durations_s and key not in omitted_detectors
         ]
         count = min(hub_post_count if site.site_id == layout.hub_id else 1, len(columns))

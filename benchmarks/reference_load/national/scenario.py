@@ -19,7 +19,7 @@ from benchmarks.reference_load.measurement import (
     Scenario,
     get_neighbor_use,
 )
-from benchmarks.reference_load.national.batches import BatchWindow
+from benchmarks.reference_load.national.batches import BatchWindow, list_blocks
 from benchmarks.reference_load.national.changes import (
     DetectorEditor,
     count_wrong_responses,
@@ -39,7 +39,7 @@ from verification.checks.findings import Finding
 from verification.checks.responses import check_responses
 from verification.checks.storage import check_storage
 from verification.checks.timeline import Timeline
-from verification.collect import read_saved_steps
+from verification.collect import list_saved_steps, read_audit
 from verification.load_generator.runner import RunningLoad, Workload
 from verification.record import SiteEvidence, write_site_evidence
 from verification.region import Region, Site
@@ -84,6 +84,7 @@ class NationalScenario(Scenario):
         self._probes = self._plan_probes()
         self._corrections: list[Post] = []
         self._notes: list[str] = []
+        self._final_blocks: dict[str, dict[str, list[str]]] = {}  # by site id and block id
         optional_detectors = {change.site_id: change.detector_id for change in self._changes}
         self.site_loads = plan_requests(layout, workload, optional_detectors)
 
@@ -179,7 +180,9 @@ class NationalScenario(Scenario):
         def collect_site(site: Site) -> None:
             os.sched_setaffinity(0, self._site_cpus)  # of this thread and its command
             try:
-                evidence = SiteEvidence(site.site_id, collected_at, read_saved_steps(site), [])
+                audit = read_audit(site)
+                self._final_blocks[site.site_id] = audit["blocks"]
+                evidence = SiteEvidence(site.site_id, collected_at, list_saved_steps(audit), [])
                 write_site_evidence(record_directory, evidence)
             except subprocess.CalledProcessError:
                 self._notes.append(f"{site.site_id}: `site audit` failed")
@@ -261,7 +264,11 @@ class NationalScenario(Scenario):
         edge_rates, detector_rates = {}, {}
         for site_id in sorted(site_ids):
             site = timeline.sites[site_id]
-            detector_rates[site_id] = window.compute_detector_rate(site.saved_steps)
+            detector_rates[site_id] = window.compute_detector_rate(
+                site.saved_steps,
+                list_blocks(self._manifest, site_id) | self._final_blocks.get(site_id, {}),
+                self._layout.list_live_detectors(site_id),
+            )
             neighbors = [key for key in site.site.neighbors if key in site_ids]
             for key, rate in window.compute_edge_rates(site.saved_steps, neighbors).items():
                 edge_rates[f"{site_id}, with gradients from {key}"] = rate

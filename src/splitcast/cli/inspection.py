@@ -15,6 +15,7 @@ from splitcast.cli.options import directory_argument, json_option
 from splitcast.engine.checkpoint import AuditRecord, Checkpoint
 from splitcast.ingest.samples.timestamps import format_timestamp
 from splitcast.protocol.messages import MESSAGE_SIZES, MessageKind
+from splitcast.region.blocks import compute_block_id
 from splitcast.settings.site_configuration import load_site_configuration
 from splitcast.storage.common.mounts import require_mounted_state
 from splitcast.storage.steps.checkpoints import CheckpointStore
@@ -49,6 +50,7 @@ def print_audit(directory: Path, as_json: bool) -> None:
     if as_json:
         steps = [_describe_step(record) for record in records]
         report = {"site_id": configuration.site_id, "neighbors": totals, "steps": steps}
+        report["blocks"] = _describe_blocks(checkpoint) if checkpoint else {}
         click.echo(msgspec.json.encode(report))
     elif totals:
         names = ["neighbor", *next(iter(totals.values()))]
@@ -92,12 +94,21 @@ def _summarize_neighbors(
     }
 
 
+def _describe_blocks(checkpoint: Checkpoint) -> dict[str, list[str]]:
+    """Return the detector ids of the saved model's blocks, by block id."""
+    description = checkpoint.model_state.get("description")
+    blocks = msgspec.json.decode(description.data).get("blocks", []) if description else []
+    return {f"{compute_block_id(x['detector_ids']):08x}": x["detector_ids"] for x in blocks}
+
+
 def _describe_step(record: AuditRecord) -> dict[str, Any]:
+    block_ids = [f"{block_id:08x}" for block_id in record.trained_blocks]
     return {
         "step": record.step,
         "update_count": record.update_count,
         "incarnation": f"{record.incarnation:016x}",
         "time": format_timestamp(record.wall_time),
+        **({"trained_blocks": block_ids} if block_ids else {}),
         "gradients_applied": [
             {"neighbor": neighbor_id, "batch_step": batch_step}
             for neighbor_id, batch_step in record.gradients_applied

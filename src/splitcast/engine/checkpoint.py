@@ -50,6 +50,8 @@ class AuditRecord(Struct, frozen=True, array_like=True):
     messages_sent: list[tuple[str, MessageKind, int]]
     message_sizes: tuple[int, ...] = WIRE_1_MESSAGE_SIZES  # in bytes, by MessageKind
     shed_count: int = 0
+    # The `compute_block_id` of each block whose labels the update used. Not saved before 0.7.0.
+    trained_blocks: tuple[int, ...] = ()
 
 
 class PendingStep(Struct, frozen=True):

@@ -35,6 +35,7 @@ from splitcast.engine.shedding import UpdateShedder
 from splitcast.engine.stash import Stash
 from splitcast.engine.trainer import SplitTrainer, TrainingStep
 from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import LiveEncoding
 from splitcast.model.site_model import SiteModel
@@ -76,7 +77,7 @@ class Engine:
         self,
         manifest: Manifest,
         site_id: str,
-        history: History,
+        history: SiteHistory | History,
         options: EngineOptions,
         saved_state: SavedState,
         incarnation: int,
@@ -89,7 +90,8 @@ class Engine:
         self.history = history
         self.options = options
         self.incarnation = incarnation
-        self.model = options.model_type(manifest, site_id, options.model)
+        partition = tuple(block.detector_ids for block in history.blocks)
+        self.model = options.model_type(manifest, site_id, options.model, partition)
         if saved_state.checkpoint:
             self.model.load_state(unpack_arrays(saved_state.checkpoint.model_state))
         self.checkpoint = saved_state.checkpoint or Checkpoint(
@@ -166,7 +168,11 @@ class Engine:
         self._live_payloads: list[bytes] = []
 
     def create_successor(
-        self, manifest: Manifest, history: History, options: EngineOptions, now: Instant
+        self,
+        manifest: Manifest,
+        history: SiteHistory | History,
+        options: EngineOptions,
+        now: Instant,
     ) -> "Engine":
         """Return an engine with other settings that continues from the last confirmed step.
 
@@ -476,6 +482,7 @@ class Engine:
             messages_sent,
             tuple(message_sizes.values()),
             checkpoint.shed_count,
+            training.trained_blocks,
         )
         return PendingStep(checkpoint, audit_record)
 

@@ -1,7 +1,8 @@
 """Turns the last saved step into forecasts, checking staleness on every call (P3, P4, P5).
 
 The model runs only when an input has changed. Otherwise a forecast has new tags and the very same
-arrays as its predecessor.
+arrays as its predecessor. A large change is spread over several publications, between which the
+steps go on.
 """
 
 import math
@@ -12,8 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitcast.engine.replay_origin import Origin, ReplayOrigins
-from splitcast.history.baselines import predict_typical
 from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.model.forecaster import Forecaster, LiveEncoding, Prediction
 from splitcast.protocol.clock import ROUNDING_S, RegionClock, compute_phase
 from splitcast.protocol.messages import LIVE_ROW_COUNT, MAX_STALENESS, Frame, Message
@@ -33,6 +34,10 @@ RENEWAL_LEAD = 0.2
 ORIGIN_DELAY_RANGE_S = (2.0, 5.0)
 # An embedding of an older origin hardly helps: journal/bugs/bug-cf15-long-step-omits-neighbors.md.
 MAX_ORIGIN_LAG_S = 900
+# One publication forecasts at most this many blocks from new readings, which takes about 0.1 s.
+MAX_REFRESHED_BLOCK_COUNT = 12
+# A larger site forecasts the next origin ahead, in this multiple of the steps that its blocks need.
+ORIGIN_LEAD_FACTOR = 1.5
 
 
 class Snapshot(NamedTuple):
@@ -57,13 +62,18 @@ class PreparedForecast:
     inputs: ModelInputs
     prediction: Prediction
     forecast: Forecast
-    history_version: int
+    history_version: int  # -1 if it must be built again at once
     expiry_region_time: float
 
 
 class ForecastPublisher:
     def __init__(
-        self, manifest: Manifest, site_id: str, history: History, clock: RegionClock, strict: bool
+        self,
+        manifest: Manifest,
+        site_id: str,
+        history: SiteHistory | History,
+        clock: RegionClock,
+        strict: bool,
     ) -> None:
         self._parameters = manifest.parameters
         self._site_id = site_id
@@ -78,6 +88,10 @@ class ForecastPublisher:
         interval_s, age_s = self._parameters.interval_s, 2 * clock.step_period_s + longest_s
         lag_s = math.ceil(age_s / interval_s) * interval_s
         self._max_origin_lag_s = max(min(lag_s, MAX_ORIGIN_LAG_S), interval_s)
+        slice_count = (len(history.blocks) - 1) // MAX_REFRESHED_BLOCK_COUNT
+        lead_s = min(ORIGIN_LEAD_FACTOR * slice_count * clock.step_period_s, interval_s / 2)
+        self._origin_lead_s = 0 if self._parameters.replay else lead_s
+        self._block_rows = history.block_columns if isinstance(history, SiteHistory) else ()
         self._publication: PreparedForecast | None = None
         self._fallback: tuple[PreparedForecast, Forecast] | None = None
         self._local_prediction: tuple[ModelInputs, Prediction] | None = None
@@ -141,7 +155,13 @@ class ForecastPublisher:
         self, step: int, forecaster: Forecaster, live_messages: list[Message | None], now: Instant
     ) -> PreparedForecast:
         """Compute the forecast of `step` without making it visible."""
-        return self._build_publication(Snapshot(step, forecaster, live_messages), now)
+        publication = self._build_publication(Snapshot(step, forecaster, live_messages), now)
+        encoding = publication.inputs.encoding
+        if self._origin_lead_s and encoding.is_complete:
+            next_origin = self.get_origin(now.wall + self._origin_lead_s)
+            if next_origin > encoding.origin:
+                forecaster.prepare_origin(encoding, next_origin, MAX_REFRESHED_BLOCK_COUNT)
+        return publication
 
     def publish(self, publication: PreparedForecast) -> None:
         if self._publication and self._publication.forecast.origin > publication.forecast.origin:
@@ -176,9 +196,14 @@ class ForecastPublisher:
         return self._publication.expiry_region_time - self._clock.offset
 
     def get_renewal_time(self) -> float:
-        """Return the monotonic time from which `get_renewal_deadline` rejects an input."""
+        """Return the monotonic time from which `get_renewal_deadline` rejects an input.
+
+        It has passed if blocks are waiting for the next publication.
+        """
         if self._publication is None:
             return math.inf
+        if not self._publication.inputs.encoding.is_complete:
+            return 0.0
         return self.get_expiry_time() - RENEWAL_LEAD * self._clock.step_period_s + ROUNDING_S
 
     def get_renewal_deadline(self, now: Instant) -> float:
@@ -209,9 +234,9 @@ class ForecastPublisher:
     def _build_publication(self, snapshot: Snapshot, now: Instant) -> PreparedForecast:
         # Read before the readings: a concurrent write then invalidates this result.
         history_version = self._history.version
-        latest_reading = self._history.latest_timestamp
         origin = self._select_origin(history_version, now.wall)
-        encoding, typical = self._encode_readings(snapshot, origin, history_version)
+        encoding = self._encode_readings(snapshot, origin, history_version)
+        origin, history_version = encoding.origin, history_version if encoding.is_complete else -1
 
         neighbor_ids = self._site.neighbors
         messages = {
@@ -229,7 +254,12 @@ class ForecastPublisher:
         inputs = ModelInputs(snapshot.forecaster, encoding, payloads)
         prediction = self._predict(inputs)
         forecast = self._create_forecast(
-            snapshot.step, neighbor_steps, origin, latest_reading, typical, prediction
+            snapshot.step,
+            neighbor_steps,
+            origin,
+            encoding.latest_reading,
+            encoding.typical,
+            prediction,
         )
         expiry_times = map(self._get_expiry_region_time, messages.values())
         expiry_region_time = min(expiry_times, default=math.inf)
@@ -266,6 +296,7 @@ class ForecastPublisher:
             upper=prediction.upper,
             speed=prediction.speed,
             congestion=prediction.congestion,
+            block_rows=self._block_rows,
         )
 
     def _select_origin(self, history_version: int, wall: float) -> int:
@@ -292,17 +323,13 @@ class ForecastPublisher:
 
     def _encode_readings(
         self, snapshot: Snapshot, origin: int, history_version: int
-    ) -> tuple[LiveEncoding, NDArray[np.float32] | None]:
-        """Return the encoding and the typical values."""
-        previous, history = self._publication, self._history
+    ) -> LiveEncoding:
+        previous, forecaster = self._publication, snapshot.forecaster
         if (
-            previous is None
-            or previous.history_version != history_version
-            or previous.forecast.origin != origin
+            previous
+            and previous.history_version == history_version
+            and previous.forecast.origin == origin
+            and previous.inputs.forecaster is forecaster
         ):
-            typical = predict_typical(history, origin)
-            return snapshot.forecaster.encode_live(history, origin), typical
-        forecaster, encoding, _ = previous.inputs
-        if forecaster is not snapshot.forecaster:
-            encoding = snapshot.forecaster.encode_live(history, origin)
-        return encoding, previous.forecast.typical
+            return previous.inputs.encoding
+        return forecaster.encode_live(self._history, origin, MAX_REFRESHED_BLOCK_COUNT)

@@ -9,6 +9,7 @@ from splitcast.engine.neighbor import Neighbor
 from splitcast.engine.shedding import UpdateShedder
 from splitcast.engine.stash import Stash, StashEntry
 from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.model.compiler.executor import CompiledFunction, Workspace
 from splitcast.model.site_model import SiteModel, TrainResult
 from splitcast.protocol.batch_schedule import get_batch_origins
@@ -35,6 +36,7 @@ class TrainingStep(Struct, frozen=True):
     loss: float | None  # None if the update was shed
     gradients_applied: list[tuple[str, int]]  # (neighbor_id, batch step)
     messages: list[tuple[str, Message]]  # (recipient, message)
+    trained_blocks: tuple[int, ...] = ()
 
 
 class SplitTrainer:
@@ -42,7 +44,7 @@ class SplitTrainer:
         self,
         parameters: RegionParameters,
         model: SiteModel,
-        history: History,
+        history: SiteHistory | History,
         neighbors: dict[str, Neighbor],
         stash: Stash,
     ) -> None:
@@ -66,12 +68,12 @@ class SplitTrainer:
         received = [
             neighbor.training_messages.pop(step, None) for neighbor in self._neighbors.values()
         ]
-        loss = None
+        loss, trained_blocks = None, tuple[int, ...]()
         gradients_applied: list[tuple[str, int]] = []
         rows: list[Floats] = []
         if shedder.keeps_batch(step):
             result, gradients_applied = self._train_batch(step, origin, received)
-            loss = result.loss
+            loss, trained_blocks = result.loss, result.trained_blocks
             rows.append(result.gradients)
         if shedder.keeps_batch(step + PIPELINE_DEPTH):
             entry = self._encode_batch(step + PIPELINE_DEPTH, origin)
@@ -88,7 +90,7 @@ class SplitTrainer:
         kind, incarnation = MessageKind.TRAINING_EMBEDDING, self._stash.incarnation
         for key, payload in zip(self._neighbors, payloads, strict=False):
             messages.append((key, Message(kind, step, origin, incarnation, payload)))
-        return TrainingStep(loss, gradients_applied, messages)
+        return TrainingStep(loss, gradients_applied, messages, trained_blocks)
 
     def _train_batch(
         self, step: int, origin: int, received: list[Message | None]

@@ -1,7 +1,8 @@
 """Reveals recorded readings to a site's history, on time or late."""
 
 from splitcast.evaluation.dataset import Dataset
-from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
+from splitcast.region.blocks import partition_blocks
 from splitcast.schema.time_grid import HOUR_S
 
 # Seconds of the site's own newest readings that are missing in each scored condition.
@@ -12,7 +13,10 @@ class Feed:
     """Hidden and future readings are never added to `history`, so no feature can contain them."""
 
     def __init__(self, dataset: Dataset, hidden_row_count: int = 0) -> None:
-        self.history = History(dataset.parameters, dataset.detector_ids, dataset.links)
+        partition = partition_blocks(dataset.detector_ids, dataset.links)
+        self.history = SiteHistory(
+            dataset.parameters, dataset.detector_ids, dataset.links, partition=partition
+        )
         self.revealed_row_count = 0
         self._datasets = {  # by delay
             delay: dataset.select_detectors(tuple(dataset.detector_ids[index] for index in columns))
@@ -20,7 +24,7 @@ class Feed:
         }
         self._hidden_row_count = hidden_row_count
 
-    def advance_to(self, origin_row: int) -> History:
+    def advance_to(self, origin_row: int) -> SiteHistory:
         end_row = origin_row - self._hidden_row_count
         if end_row > self.revealed_row_count:
             for delay, dataset in self._datasets.items():

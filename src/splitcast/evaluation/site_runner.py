@@ -20,7 +20,7 @@ from splitcast.evaluation.feeds import create_feeds
 from splitcast.evaluation.forecasts import Forecasts, stack_forecasts
 from splitcast.evaluation.parallel import Frames
 from splitcast.evaluation.schedule import BacktestSchedule
-from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import Forecaster
 from splitcast.protocol.messages import LIVE_ROW_COUNT, MessageKind, decode_frames
@@ -56,7 +56,7 @@ class BacktestSite:
     """Owns one site's engine and its simulated clock, for one variant of a backtest."""
 
     def __init__(
-        self, manifest: Manifest, site_id: str, history: History, options: RunOptions
+        self, manifest: Manifest, site_id: str, history: SiteHistory, options: RunOptions
     ) -> None:
         self._parameters = manifest.parameters
         self._neighbor_ids = manifest.sites[site_id].neighbors
@@ -110,7 +110,7 @@ class BacktestSite:
             name: row.tobytes() for name, row in zip(self._neighbor_ids, rows, strict=True)
         }
 
-    def predict_conditions(self, histories: list[History], origin: int) -> list[Forecasts]:
+    def predict_conditions(self, histories: list[SiteHistory], origin: int) -> list[Forecasts]:
         """Return [condition, detector, horizon] as served, and the fallback if it is scored."""
         forecaster = self._get_forecaster()
         payloads = self._get_fresh_payloads()

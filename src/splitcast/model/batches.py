@@ -1,26 +1,30 @@
 """Training batches: everything about a step's rows that does not depend on trained weights.
 
-A NumPy call on two rows costs more than its arithmetic, so several steps are prepared at once.
+A batch is prepared block by block, during the previous set of batches. A NumPy call on two rows
+costs more than its arithmetic, so a block prepares several batches at once.
 """
 
 from collections import deque
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from itertools import islice
 
 import numpy as np
 import xxhash
 
+from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
+from splitcast.model.block_network import list_quantities
+from splitcast.model.block_schedule import BlockSchedule
 from splitcast.model.config import ModelConfig
 from splitcast.model.correlations import get_detector_signals
-from splitcast.model.disclosure import Pooling
-from splitcast.model.features import ENCODER_FEATURE_COUNT, RELATIVE_UNIT
+from splitcast.model.encoder_inputs import ChunkInputs, pack_encoder_inputs
+from splitcast.model.features import EXPECTATION_COUNT, RELATIVE_UNIT
 from splitcast.model.network import MemberInputs, split_blocks
-from splitcast.model.samples import SampleReader
 from splitcast.model.split_network import SplitNetwork
 from splitcast.protocol.batch_schedule import (
     CYCLE_LENGTH,
     get_batch_number,
     get_batch_origins,
-    get_cycle_count,
     get_quantity_index,
 )
 from splitcast.protocol.messages import BATCH_SIZE
@@ -30,91 +34,159 @@ from splitcast.schema.time_grid import HOUR_S
 
 PREPARED_SAMPLE_COUNT = 800  # rows times detectors; more no longer fit the processor's cache
 OUTAGE_RANGE_S = (1200, 12 * HOUR_S)
+# A step prepares this many unprepared blocks for its embeddings, beside those that it trains.
+MAX_UNPREPARED_COUNT = 4
+MAX_CACHED_DISTANCE = 3 * CYCLE_LENGTH  # between the numbers of cached batches
 
 
 @dataclass(slots=True)
-class Batch:
-    quantity: Quantity
-    origins: Integers  # [B]
-    live_origin: int  # the last one for which the schedule gave `origins`
-    features: Floats  # [B, ENCODER_FEATURE_COUNT, D]
-    pooling: Pooling
+class BlockBatch:
     member_inputs: MemberInputs
-    targets: Floats  # [P, 1, 3, N]
-    units: Floats  # [P, 1, 3, N] of a deviation; 0 without a label
+    targets: Floats  # [1, 1, 3, N]
+    units: Floats  # [1, 1, 3, N] of a deviation; 0 without a label
     loss_scale: Floats  # [] which makes the loss about 1 for any unit and number of detectors
-    # For speed, [P, 3, N] twice: the label, and the weight of its cross entropy in the loss
+    # For speed, [1, 3, N] twice: the label, and the weight of its cross entropy in the loss
     congestion: list[Floats]
     label_count: int
-    gradient_sources: Floats  # [P, 1, N]
+    gradient_sources: Floats  # [1, 1, N]
     uses_neighbors: Booleans  # [1, B, 1]
     signals: tuple[Floats, Floats]  # for the correlations
 
 
+@dataclass(slots=True, eq=False)
+class Batch:
+    number: int
+    quantity: Quantity
+    origins: Integers  # [B]
+    live_origin: int  # the last one for which the schedule gave `origins`
+    # None until all blocks of the chunk are prepared. Otherwise it would first pool a part of a
+    # group and then all of it, and the difference of the two would be a few detectors' readings.
+    chunks: list[ChunkInputs | None]
+    expectations: Floats  # [B, EXPECTATION_COUNT, S]
+    unprepared: set[int]  # block indexes
+    blocks: dict[int, BlockBatch] = field(default_factory=dict)  # a large site drops used ones
+    encoder_inputs: dict[int, Floats] = field(default_factory=dict)  # while a chunk needs them
+
+
 class BatchCache:
-    def __init__(self, split_network: SplitNetwork, seed: int, config: ModelConfig) -> None:
-        self._network, self._seed, self._config = split_network, seed, config
-        sample_count = BATCH_SIZE * len(split_network.layout.detector_indices)
-        self._step_count = max(PREPARED_SAMPLE_COUNT // sample_count, 1)
-        self._batches: dict[int, Batch] = {}  # of this set and the next, by batch number
+    """Prepares each block of each batch once, and a bounded number of them per call."""
+
+    def __init__(
+        self, split_network: SplitNetwork, schedule: BlockSchedule, seed: int, config: ModelConfig
+    ) -> None:
+        self._network, self._schedule = split_network, schedule
+        self._seed, self._config = seed, config
+        layout = split_network.layout
+        sample_count = BATCH_SIZE * max(len(block.detector_ids) for block in layout.blocks)
+        # The batches that a block prepares at once: a divisor of CYCLE_LENGTH.
+        fitting_count = max(PREPARED_SAMPLE_COUNT // sample_count, 1)
+        self._span = min(1 << fitting_count.bit_length() - 1, CYCLE_LENGTH)
+        self._chunk_blocks = [{item.block_index for item in x.sources} for x in layout.chunks]
+        self._block_chunks = [
+            [chunk for chunk, indexes in enumerate(self._chunk_blocks) if index in indexes]
+            for index in range(len(layout.blocks))
+        ]
+        self._batches: dict[int, Batch] = {}  # by number
+        self._last_step: int | None = None  # of `prepare_next_set`
         # In the cycle. A site that sheds most updates uses only some, and prepares only those.
         self._recent_positions = deque(range(CYCLE_LENGTH), maxlen=2 * CYCLE_LENGTH)
 
-    def get_batch(self, reader: SampleReader, step: int, origin: int) -> Batch:
+    def get_batch(self, history: SiteHistory | History, step: int, origin: int) -> Batch:
         """The batch may lack the corrections of the last two sets of cycles."""
-        parameters = reader.history.parameters
-        number, position = get_batch_number(parameters, step), step % CYCLE_LENGTH
-        self._recent_positions.append(position)
-        if (batch := self._batches.get(number)) is None:
-            self._add_batches(reader, self._list_missing_steps(step, number), origin)
-        elif (
-            batch.live_origin != origin
-            and (batch.origins != get_batch_origins(parameters, step, origin)).any()
-        ):
-            self._add_batches(reader, [step], origin)
-        elif (set_length := CYCLE_LENGTH * get_cycle_count(parameters)) > CYCLE_LENGTH:
-            # All sites change sets in the same step, so each prepares the next at its own time.
-            is_due = step % set_length >= self._seed % (set_length - CYCLE_LENGTH)
-            next_set = step - step % set_length + set_length, number - position + CYCLE_LENGTH
-            if is_due and (steps := self._list_missing_steps(*next_set)):
-                self._add_batches(reader, steps, origin)
-        if min(self._batches) < number - position:
-            self._batches = {x: y for x, y in self._batches.items() if x >= number - position}
-        batch = self._batches[number]
+        self._recent_positions.append(step % CYCLE_LENGTH)
+        batch = self._get_entry(history, step, origin)
+        if batch.unprepared:
+            indexes = batch.unprepared.intersection(
+                turn.block_index for turn in self._schedule.get_turns(step)
+            )
+            others = (index for index in batch.unprepared - indexes if self._block_chunks[index])
+            steps = range(step, min(step + self._span, step - step % CYCLE_LENGTH + CYCLE_LENGTH))
+            for index in [*indexes, *islice(others, MAX_UNPREPARED_COUNT)]:
+                self._prepare_block(history, index, steps, origin)
+        return batch
+
+    def prepare_next_set(self, history: SiteHistory | History, step: int, origin: int) -> None:
+        """Drop the sets before that of `step`, and prepare the step's share of the next set.
+
+        Each block has its own step in a period, and each period completes the next `_span` batches.
+        With several blocks, batch i is complete before cycle i, when its embeddings may be needed.
+        """
+        set_length, block_count = self._schedule.set_length, len(self._block_chunks)
+        first_number = get_batch_number(history.parameters, step) - step % CYCLE_LENGTH
+        if min(self._batches, default=first_number) < first_number:
+            self._batches = {x: y for x, y in self._batches.items() if x >= first_number}
+        last_step, self._last_step = self._last_step, step
+        if set_length == CYCLE_LENGTH or last_step is None:
+            return
+        period = set_length // CYCLE_LENGTH * self._span
+        lead = period if block_count > 1 else 0
+        tasks = (  # with those of skipped steps, as far as the limit allows
+            (index, due - due % set_length + set_length + due % set_length // period * self._span)
+            for due in range(step + lead, max(last_step, step - set_length) + lead, -1)
+            for index in range((due - self._seed) % period, block_count, period)
+        )
+        for index, first_step in islice(tasks, 2 * block_count // period + 2):
+            if first_step > step:
+                steps = range(first_step, first_step + self._span)
+                self._prepare_block(history, index, steps, origin)
+
+    def _get_entry(self, history: SiteHistory | History, step: int, origin: int) -> Batch:
+        parameters, layout = history.parameters, self._network.layout
+        number = get_batch_number(parameters, step)
+        batch = self._batches.get(number)
+        if batch and batch.live_origin == origin:
+            return batch
+        origins = get_batch_origins(parameters, step, origin)
+        if batch is None or (batch.origins != origins).any():
+            quantities = list_quantities(parameters.target, history.has_quantity("speed"))
+            batch = Batch(
+                number,
+                quantities[get_quantity_index(parameters, step, len(quantities))],
+                origins,
+                origin,
+                [None] * len(layout.chunks),
+                np.zeros((BATCH_SIZE, EXPECTATION_COUNT, len(layout.slot_groups)), np.float32),
+                set(range(len(layout.blocks))),
+            )
+            self._batches = {
+                x: y for x, y in self._batches.items() if abs(x - number) < MAX_CACHED_DISTANCE
+            } | {number: batch}
         batch.live_origin = origin
         return batch
 
-    def _list_missing_steps(self, step: int, number: int) -> list[int]:
-        """Return those of `step`, which uses batch `number`, and of the rest of its cycle."""
-        return [
-            step + offset
-            for offset, position in enumerate(range(step % CYCLE_LENGTH, CYCLE_LENGTH))
-            if number + offset not in self._batches and position in self._recent_positions
-        ]
+    def _prepare_block(
+        self, history: SiteHistory | History, index: int, steps: range, origin: int
+    ) -> None:
+        """Prepare one block for the batches of `steps`, which lie in one cycle."""
+        if not history.blocks[index].is_loaded:
+            return
+        used_steps = [step for step in steps if step % CYCLE_LENGTH in self._recent_positions]
+        batches = [self._get_entry(history, step, origin) for step in used_steps]
+        if batches := [batch for batch in batches if index in batch.unprepared]:
+            batches = [batch for batch in batches if batch.quantity == batches[0].quantity]
+            self._prepare_batches(history.blocks[index], index, batches)
+        for batch in batches:
+            batch.unprepared.remove(index)
+            self._complete_chunks(batch, index)
 
-    def _add_batches(self, reader: SampleReader, steps: list[int], origin: int) -> None:
-        """Prepare as many of `steps`, which lie in one cycle, as fit the processor's cache."""
-        parameters, steps = reader.history.parameters, steps[: self._step_count]
-        origins = np.concatenate([get_batch_origins(parameters, step, origin) for step in steps])
-        numbers = [get_batch_number(parameters, step) for step in steps]
-        quantities = self._network.list_quantities(reader)
-        quantity = quantities[get_quantity_index(parameters, steps[0], len(quantities))]
-        batches = self._prepare_batches(reader, quantity, numbers, origins, origin)
-        self._batches.update(zip(numbers, batches, strict=True))
+    def _complete_chunks(self, batch: Batch, block_index: int) -> None:
+        site = self._network
+        for chunk_index in self._block_chunks[block_index]:
+            if batch.unprepared.isdisjoint(block_indexes := self._chunk_blocks[chunk_index]):
+                inputs = site.gather_chunk(chunk_index, batch.encoder_inputs, BATCH_SIZE)
+                chunk, batch.chunks[chunk_index] = site.layout.chunks[chunk_index], inputs
+                expectations = inputs.expectations @ chunk.slot_membership.T
+                batch.expectations[:, :, chunk.slot_indexes] = expectations
+                for index in block_indexes:
+                    if all(batch.chunks[other] for other in self._block_chunks[index]):
+                        del batch.encoder_inputs[index]
 
-    def _prepare_batches(
-        self,
-        reader: SampleReader,
-        quantity: Quantity,
-        numbers: list[int],
-        origins: Integers,
-        live_origin: int,
-    ) -> list[Batch]:
-        site, config = self._network, self._config
+    def _prepare_batches(self, history: History, block_index: int, batches: list[Batch]) -> None:
+        block, config = self._network.blocks[block_index], self._config
+        reader, quantity = block.get_reader(history), batches[0].quantity
         means, mean_counts = reader.get_levels(quantity).means, reader.get_mean_counts()
-        block_count, block_size = site.layout.block_count, site.layout.block_size
         # Some rows simulate a late or stopped feed, which the neighbors see as they would live.
-        rows = [number * BATCH_SIZE + row for number in numbers for row in range(BATCH_SIZE)]
+        rows = [batch.number * BATCH_SIZE + row for batch in batches for row in range(BATCH_SIZE)]
         digests = b"".join(xxhash.xxh3_64_digest(b"%d" % row, self._seed) for row in rows)
         fault, length, link, _ = np.frombuffer(digests, "<u2").reshape(-1, 4).T / 2**16
         shortest_s, longest_s = OUTAGE_RANGE_S
@@ -123,45 +195,40 @@ class BatchCache:
             (shortest_s * (longest_s / shortest_s) ** length).astype(np.int64),
             (fault > 1 - config.late_fraction) * (1 + (length > 0.5)) * reader.grid.bin_s,
         )
+        origins = np.concatenate([batch.origins for batch in batches])
         inputs = reader.read_training_inputs(origins, quantity, hidden_s)
 
-        pooling = site.compute_pooling(inputs, mean_counts)
-        member_inputs = site.run_trunk(inputs)
+        encoder_inputs = pack_encoder_inputs(inputs, mean_counts)
+        member_inputs = block.run_trunk(inputs)
         targets, units = (
-            split_blocks(item, block_count)[:, None]
+            split_blocks(item, 1)[:, None]
             for item in (inputs.targets, inputs.has_label * inputs.unit)
         )
         label_weight = np.float32(config.congestion_weight / (len(means) * BATCH_SIZE * 3))
         congestion = [
-            split_blocks(item, block_count)
+            split_blocks(item, 1)
             for item in (inputs.is_congested.astype(np.float32), inputs.has_label * label_weight)
             if quantity == "speed"
         ]
-        is_source = site.disclosure.select_gradient_sources(inputs, mean_counts)
-        sources = split_blocks(is_source[:, None], block_count)
+        is_source = self._network.gradient_rules.select_gradient_sources(inputs, mean_counts)
+        sources = split_blocks(is_source[:, None], 1)
         receivers, own = get_detector_signals(inputs, means)
-        label_counts = inputs.has_label.reshape(len(numbers), -1).sum(axis=1).tolist()
+        label_counts = inputs.has_label.reshape(len(batches), -1).sum(axis=1).tolist()
         uses_neighbors = (link >= config.local_fraction)[None, :, None]
-        loss_scale = 1 / (RELATIVE_UNIT * float(means.sum()) * BATCH_SIZE * 3)
-
-        def select_batch(index: int) -> Batch:
-            rows = slice(index * BATCH_SIZE, (index + 1) * BATCH_SIZE)
-            columns = np.s_[..., rows.start * block_size : rows.stop * block_size]
-            return Batch(
-                quantity=quantity,
-                origins=origins[rows],
-                live_origin=live_origin,
-                features=inputs.features[rows, :ENCODER_FEATURE_COUNT].copy(),
-                pooling=Pooling(*(item[rows] for item in pooling)),
+        loss_scale = np.array(1 / (RELATIVE_UNIT * float(means.sum()) * BATCH_SIZE * 3), np.float32)
+        for index, batch in enumerate(batches):
+            own_rows = slice(index * BATCH_SIZE, (index + 1) * BATCH_SIZE)
+            columns = np.s_[..., own_rows.start * len(means) : own_rows.stop * len(means)]
+            if self._block_chunks[block_index]:
+                batch.encoder_inputs[block_index] = encoder_inputs[own_rows]
+            batch.blocks[block_index] = BlockBatch(
                 member_inputs=MemberInputs(*(item[columns].copy() for item in member_inputs)),
                 targets=targets[columns],
                 units=units[columns],
-                loss_scale=np.array(loss_scale, np.float32),
+                loss_scale=loss_scale,
                 congestion=[item[columns] for item in congestion],
                 label_count=label_counts[index],
                 gradient_sources=sources[columns],
-                uses_neighbors=uses_neighbors[:, rows],
-                signals=(receivers[rows], own[rows]),
+                uses_neighbors=uses_neighbors[:, own_rows],
+                signals=(receivers[own_rows], own[own_rows]),
             )
-
-        return list(map(select_batch, range(len(numbers))))

@@ -1,33 +1,41 @@
-"""A site's live embeddings and its served forecast, from one forecaster per quantity."""
+"""A site's live embeddings and its served forecast, joined from those of its blocks.
 
-from dataclasses import dataclass, field
+A block's forecast is cached with its live inputs, and is computed again only if its serving weights
+or the slots that it attends to have changed.
+"""
+
+from collections import defaultdict
+from dataclasses import dataclass
+from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.history.adjustments import Estimates, adjust_forecasts
-from splitcast.history.baselines import round_readings
-from splitcast.history.congestion import CONGESTED_RATIO, estimate_congestion
 from splitcast.history.history import History
-from splitcast.model.blend import MemberForecasts
-from splitcast.model.live_inputs import LiveInputCache, LiveInputs
-from splitcast.model.quantity_forecaster import CACHED_FORECAST_COUNT, QuantityForecaster
+from splitcast.history.site_history import SiteHistory
+from splitcast.model import network
+from splitcast.model.block_forecast import Prediction, predict_block
+from splitcast.model.block_network import BlockInputs
+from splitcast.model.edge_layout import SLOT_COUNT
+from splitcast.model.encoder_inputs import ChunkInputs
+from splitcast.model.features import EXPECTATION_COUNT
+from splitcast.model.live_inputs import LiveInputCache, LiveInputs, join_blocks
+from splitcast.model.network import CHANNEL_COUNT, LIVE_CHANNEL_COUNT, Weights
+from splitcast.model.quantity_forecaster import QuantityForecaster
 from splitcast.model.shared_shift import is_shift_shared
-from splitcast.model.split_network import arrange_slots
+from splitcast.model.split_network import SplitNetwork, arrange_slots
 from splitcast.schema.arrays import Booleans, Floats
 from splitcast.schema.quantities import Quantity
 
+__all__ = ["Forecaster", "LiveEncoding", "Prediction", "ServingWeights"]
+
 
 @dataclass(frozen=True, slots=True, eq=False)
-class Prediction:
-    """Each array is [detector, horizon], and NaN for a detector without a usable reading."""
+class ServingWeights:
+    """Of one quantity. Immutable."""
 
-    values: Floats
-    lower: Floats  # the bounds of an 80% interval
-    upper: Floats
-    speed: Floats | None  # None if the readings have no speed
-    detector_flags: dict[str, list[str]]
-    congestion: Floats | None = None  # its probability; known where the speed is
-    members: dict[Quantity, MemberForecasts] = field(default_factory=dict)
+    encoder: Weights
+    blocks: tuple[QuantityForecaster, ...]
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -35,70 +43,168 @@ class LiveEncoding:
     embeddings: Floats  # [neighbor, quantity, EMBEDDING_SIZE]
     live: LiveInputs
 
+    @property
+    def origin(self) -> int:
+        """An earlier one than the requested one, if that is not complete yet."""
+        return self.live.origin
+
+    @property
+    def latest_reading(self) -> int | None:
+        return self.live.latest_reading
+
+    @property
+    def is_complete(self) -> bool:
+        return self.live.is_complete
+
+    @property
+    def typical(self) -> Floats | None:
+        return self.live.typical
+
+
+class _Received:
+    """One embedding per neighbor, as the slots of each quantity."""
+
+    def __init__(self, encoding: LiveEncoding, embeddings: Floats, mask: Booleans) -> None:
+        self._sent, self.has_neighbors = encoding.embeddings, bool(mask.any())
+        self.slots = {
+            quantity: arrange_slots(embeddings[:, row, None], mask[:, None], row)
+            for row, quantity in enumerate(encoding.live.site.quantities[: embeddings.shape[1]])
+        }
+
+    @cached_property
+    def shifted_quantities(self) -> set[Quantity]:
+        """Those in which the neighbors' traffic has moved like the site's."""
+        return {
+            quantity
+            for row, (quantity, slots) in enumerate(self.slots.items())
+            if row < self._sent.shape[1]
+            and is_shift_shared(arrange_slots(self._sent[:, row, None], np.True_, row), slots)
+        }
+
+
+class _CachedPrediction(NamedTuple):
+    key: object
+    received: _Received
+    blocks: list[Prediction | None]
+    prediction: Prediction
+
 
 class Forecaster:
-    """Usable from any thread. Each method caches its last results, as most steps repeat them."""
+    """Serves one version of the weights. Used by one thread, since it shares its caches."""
 
-    def __init__(self, parts: dict[Quantity, QuantityForecaster], cache: LiveInputCache) -> None:
+    def __init__(
+        self, site: SplitNetwork, parts: dict[Quantity, ServingWeights], cache: LiveInputCache
+    ) -> None:
         self.parts = parts
-        self._cache = cache
+        self._network, self._cache = site, cache
         self._encoding: LiveEncoding | None = None
-        self._predictions: list[tuple[object, Prediction]] = []
+        self._channels: dict[tuple[Quantity, int], tuple[ChunkInputs, Floats]] = {}  # by chunk
+        self._predictions: dict[bool, _CachedPrediction] = {}  # with and without neighbors
 
-    def encode_live(self, history: History, origin: int) -> LiveEncoding:
-        """Encode the readings before origin."""
-        live, encoding = self._cache.get_inputs(history, origin), self._encoding
+    def encode_live(
+        self, history: SiteHistory | History, origin: int, block_limit: int | None = None
+    ) -> LiveEncoding:
+        """Encode the readings before origin, as far as `LiveInputCache.get_inputs` refreshes."""
+        live, encoding = self._cache.get_inputs(history, origin, block_limit), self._encoding
+        if not live.is_complete and block_limit:
+            self._predict_ahead(live, origin)
         if encoding is None or encoding.live is not live:
-            rows = [self.parts[quantity].encode_live(live) for quantity in live.quantities]
+            rows = [self._encode_chunks(*item) for item in live.chunks.items()]
             encoding = self._encoding = LiveEncoding(np.concatenate(rows, 1), live)
         return encoding
+
+    def prepare_origin(self, encoding: LiveEncoding, origin: int, block_limit: int) -> None:
+        """Forecast up to block_limit more blocks at the next origin, before it is served."""
+        if self._cache.prepare_origin(encoding.live.history, origin, block_limit):
+            self._predict_ahead(encoding.live, origin)
 
     def predict(
         self, encoding: LiveEncoding, neighbor_embeddings: Floats, neighbor_mask: Booleans
     ) -> Prediction:
         """The embeddings are [neighbor, LIVE_ROW_COUNT, EMBEDDING_SIZE]; the mask [neighbor]."""
         key = (encoding, neighbor_embeddings[neighbor_mask].tobytes(), neighbor_mask.tobytes())
-        entries = self._predictions
-        prediction = next((item for item_key, item in entries if item_key == key), None)
-        if prediction is None:
-            prediction = self._compute_prediction(encoding, neighbor_embeddings, neighbor_mask)
-            self._predictions = [(key, prediction), *entries][:CACHED_FORECAST_COUNT]
+        cached = self._predictions.get(has_neighbors := bool(neighbor_mask.any()))
+        if cached and cached.key == key:
+            return cached.prediction
+        received = _Received(encoding, neighbor_embeddings, neighbor_mask)
+        blocks = [
+            self._get_block_prediction(index, inputs, received) if inputs else None
+            for index, inputs in enumerate(encoding.live.blocks)
+        ]
+        is_unchanged = cached and cached.blocks == blocks
+        prediction = cached.prediction if cached and is_unchanged else self._join_blocks(blocks)
+        self._predictions[has_neighbors] = _CachedPrediction(key, received, blocks, prediction)
         return prediction
 
-    def _compute_prediction(
-        self, encoding: LiveEncoding, received: Floats, mask: Booleans
+    def _encode_chunks(self, quantity: Quantity, chunks: list[ChunkInputs | None]) -> Floats:
+        """Return [neighbor, 1, EMBEDDING_SIZE]."""
+        weights, groups = self.parts[quantity].encoder, list[Floats | None]()
+        for index, inputs in enumerate(chunks):
+            entry = self._channels.get((quantity, index))
+            if inputs and (entry is None or entry[0] is not inputs):
+                live = network.encode_groups(weights, inputs.features, inputs.live_weights)
+                entry = inputs, np.concatenate([live, inputs.expectations], 1)
+                self._channels[quantity, index] = entry
+            groups.append(entry[1] if inputs and entry else None)
+        slots = self._network.select_slots(groups, (1, LIVE_CHANNEL_COUNT + EXPECTATION_COUNT))
+        live, expectations = slots[:, :LIVE_CHANNEL_COUNT], slots[:, LIVE_CHANNEL_COUNT:]
+        return self._network.pack_embeddings(live, expectations, quantity)
+
+    def _predict_ahead(self, live: LiveInputs, origin: int) -> None:
+        """Fill the caches of the blocks at `origin`, with the neighbors' last embeddings."""
+        for index, block in enumerate(self._network.blocks if origin != live.origin else ()):
+            if (inputs := block.live_inputs.get(origin)) and not inputs.results:
+                _ = inputs.typical
+                for cached in self._predictions.values():
+                    self._get_block_prediction(index, inputs, cached.received)
+
+    def _get_block_prediction(
+        self, index: int, live: BlockInputs, received: _Received
     ) -> Prediction:
-        live, history = encoding.live, encoding.live.reader.history
-        health, forecasts, is_shared = history.get_health(live.origin), {}, False
-        for row, quantity in enumerate(live.quantities):
-            slots = arrange_slots(received[:, row, None], mask[:, None], row)
-            forecasts[quantity] = self.parts[quantity].get_forecast(live, slots)
-            if health.needs_neighbors and quantity in health.disruptions:
-                sent = arrange_slots(encoding.embeddings[:, row, None], np.True_, row)
-                is_shared |= is_shift_shared(sent, slots)
-        speed = congestion = None
-        if "speed" in forecasts:
-            is_known = live.quantities["speed"].is_known[:, None]
-            speed = np.where(is_known, forecasts["speed"].values, np.float32("nan"))
-            congestion = forecasts["speed"].congestion
-        values, lower, upper, *_ = forecasts[history.parameters.target]
-        local = None
-        if mask.any() and health.outage_mask is not None:
-            forecast = self.parts[history.parameters.target].get_forecast(
-                live, np.zeros_like(slots)
-            )
-            local = Estimates(forecast.values, forecast.lower, forecast.upper, None)
-        estimates, detector_flags, overridden, is_speed_followed = adjust_forecasts(
-            history, live.origin, Estimates(values, lower, upper, speed), is_shared, local
+        neighbors = self._network.layout.block_neighbors[index]
+        parts = {name: self.parts[name].blocks[index] for name in live.quantities}
+        slots = {
+            name: received.slots[name]
+            .reshape(-1, SLOT_COUNT, CHANNEL_COUNT)
+            .take(neighbors, axis=0)
+            .reshape(1, -1, CHANNEL_COUNT)
+            for name in live.quantities
+        }
+        is_shared = bool(live.unexplained_quantities) and not (
+            live.unexplained_quantities.isdisjoint(received.shifted_quantities)
         )
-        if estimates.speed is not None and congestion is not None:
-            if is_speed_followed.any() and live.congested_speeds is not None:
-                # The free-flow speed is a reading, which an exact limit would reveal.
-                free_speeds = round_readings(
-                    history, live.congested_speeds / CONGESTED_RATIO, "speed"
-                )
-                followed = estimate_congestion(estimates.speed, CONGESTED_RATIO * free_speeds)
-                congestion = np.where(is_speed_followed & (followed >= 0), followed, congestion)
-            congestion = np.where(np.isnan(estimates.speed), np.float32("nan"), congestion)
-        members = {x: y.members for x, y in forecasts.items() if x not in overridden}
-        return Prediction(*estimates, detector_flags, congestion, members)
+        key = is_shared, [(parts[name].cache_key, slots[name].tobytes()) for name in parts]
+        entry = live.results.get(received.has_neighbors)
+        if entry is None or entry[0] != key:
+            block_id = self._network.blocks[index].block_id
+            entry = key, predict_block(block_id, live, parts, slots, is_shared)
+            live.results[received.has_neighbors] = entry
+        prediction: Prediction = entry[1]
+        return prediction
+
+    def _join_blocks(self, blocks: list[Prediction | None]) -> Prediction:
+        if len(blocks) == 1 and blocks[0]:
+            return blocks[0]
+        flags: defaultdict[str, list[str]] = defaultdict(list)
+        members = {}
+        for block, prediction in zip(self._network.blocks, blocks, strict=True):
+            if prediction is None:
+                flags["warming_up"] += block.layout.detector_ids
+                continue
+            members.update(prediction.members)
+            for flag, detector_ids in prediction.detector_flags.items():
+                flags[flag] += detector_ids
+
+        def join_field(name: str) -> Floats:
+            return join_blocks(self._network, [getattr(item, name, None) for item in blocks])
+
+        has_speed = any(item and item.speed is not None for item in blocks)
+        return Prediction(
+            join_field("values"),
+            join_field("lower"),
+            join_field("upper"),
+            join_field("speed") if has_speed else None,
+            dict(flags),
+            join_field("congestion") if has_speed else None,
+            members,
+        )

@@ -1,75 +1,157 @@
-"""What follows from the newest readings and the pretrained weights alone."""
+"""The live inputs of all blocks, which are refreshed where the readings or the origin change.
+
+One call refreshes a bounded number of blocks, so that a large change cannot stall the steps. Until
+their turn, the other blocks keep the inputs of earlier readings. All have one origin: the previous
+one stays until every block has inputs for the next.
+"""
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
-from splitcast.history.congestion import CONGESTED_RATIO
 from splitcast.history.history import History
-from splitcast.model.disclosure import Pooling
-from splitcast.model.features import compute_interval_factors
-from splitcast.model.network import MemberInputs
-from splitcast.model.samples import SampleReader
+from splitcast.history.site_history import SiteHistory
+from splitcast.model.block_network import BlockInputs, list_quantities
+from splitcast.model.encoder_inputs import ChunkInputs
 from splitcast.model.split_network import SplitNetwork
-from splitcast.schema.arrays import Booleans, Floats
-from splitcast.schema.quantities import Quantity
+from splitcast.schema.arrays import Floats
+from splitcast.schema.quantities import HORIZONS_MIN, Quantity
 
 
-@dataclass(frozen=True, slots=True, eq=False)
-class QuantityInputs:
-    features: Floats  # [1, FEATURE_COUNT, D]
-    profile: Floats  # [3, D]
-    unit: Floats  # [1, D]
-    is_known: Booleans  # [detector] there are recent readings, or some of earlier days
-    interval_factors: Floats  # [detector] which widen the interval
-    member_inputs: MemberInputs
-    pooling: Pooling
-
-
-@dataclass(frozen=True, slots=True, eq=False)
+@dataclass(frozen=True, eq=False)
 class LiveInputs:
-    reader: SampleReader
+    site: SplitNetwork
+    history: SiteHistory | History
     origin: int
-    quantities: dict[Quantity, QuantityInputs]  # the target, and speed if the readings have it
-    congested_speeds: Floats | None  # [detector] the speed under which it is congested
-    is_congested: Booleans  # [detector] in the newest bin
+    blocks: tuple[BlockInputs | None, ...]  # None until the block is loaded and has had its turn
+    chunks: dict[Quantity, list[ChunkInputs | None]]  # of the quantities that any block has
+    latest_reading: int | None  # of a version of the history that all blocks have reached
+    is_complete: bool  # it has the requested origin, and the newest readings
+
+    @cached_property
+    def typical(self) -> Floats:
+        """[detector, horizon]"""
+        return join_blocks(self.site, [block.typical if block else None for block in self.blocks])
+
+
+def join_blocks(site: SplitNetwork, arrays: list[Floats | None]) -> Floats:
+    """[D, horizon] per block, or None for NaN -> [detector, horizon] in the site's order"""
+    filled = [
+        np.full((len(columns), len(HORIZONS_MIN)), np.nan, np.float32) if item is None else item
+        for item, columns in zip(arrays, site.layout.block_columns, strict=True)
+    ]
+    return np.concatenate(filled).take(site.layout.joined_indexes, axis=0)
 
 
 class LiveInputCache:
     """The newest live inputs, which outlast many forecasters."""
 
-    def __init__(self, split_network: SplitNetwork) -> None:
-        self._network = split_network
-        self._reader: SampleReader | None = None
+    def __init__(self, split_network: SplitNetwork, served_origin: int | None = None) -> None:
+        """At `served_origin`, the blocks of `split_network` may already have inputs."""
+        self._network, self.served_origin = split_network, served_origin
         self._entry: LiveInputs | None = None
+        # A round ends once every block that was outdated at its start has been refreshed.
+        self._round: set[int] = set()
+        self._round_reading: int | None = None
+        self._latest_reading: int | None = None
 
-    def get_reader(self, history: History) -> SampleReader:
-        reader = self._reader  # read once, because another thread may replace it
-        if reader is None or not reader.is_current(history):
-            reader = self._reader = SampleReader(history, self._network.layout)
-        return reader
-
-    def get_inputs(self, history: History, origin: int) -> LiveInputs:
-        reader, entry = self.get_reader(history), self._entry
-        if entry is None or entry.reader is not reader or entry.origin != origin:
-            entry = self._entry = self._read_inputs(reader, origin)
+    def get_inputs(
+        self, history: SiteHistory | History, origin: int, block_limit: int | None
+    ) -> LiveInputs:
+        """Refresh at most block_limit blocks. The result has an earlier origin if they are more."""
+        latest_reading = history.latest_timestamp  # before the blocks, which then have at least it
+        outdated = self._list_outdated_blocks(history, origin)
+        if self._entry is None and self.served_origin is not None:
+            block_limit = None  # a changed block of a new model has no earlier inputs to serve
+        if not self._round or origin != self.served_origin:
+            self._round, self._round_reading = set(outdated), latest_reading
+        refreshed, remaining = outdated[:block_limit], outdated[block_limit or len(outdated) :]
+        for index in refreshed:
+            self._refresh_block(history, index, origin)
+        self._round.intersection_update(remaining)
+        served = self._list_inputs(history, self.served_origin)
+        blocks = self._list_inputs(history, origin)
+        if any(old and not new for old, new in zip(served, blocks, strict=True)):
+            assert self.served_origin is not None
+            origin, blocks = self.served_origin, served
+        elif not self._round:
+            self._latest_reading = self._round_reading if remaining else latest_reading
+        if origin != self.served_origin:
+            self.served_origin = origin
+            for block, inputs in zip(self._network.blocks, blocks, strict=True):
+                block.live_inputs = {origin: inputs} if inputs else {}
+        entry, state = self._entry, (origin, blocks, self._latest_reading, not remaining)
+        if not entry or state != (
+            entry.origin,
+            entry.blocks,
+            entry.latest_reading,
+            entry.is_complete,
+        ):
+            chunks = self._gather_chunks(history, blocks)
+            entry = LiveInputs(self._network, history, origin, blocks, chunks, *state[2:])
+        self._entry = entry
         return entry
 
-    def _read_inputs(self, reader: SampleReader, origin: int) -> LiveInputs:
-        site, columns, quantities = self._network, self._network.layout.columns, {}
-        for quantity in site.list_quantities(reader):
-            inputs = reader.read_live_inputs(origin, quantity)
-            quantities[quantity] = QuantityInputs(
-                inputs.features,
-                inputs.profile[0],
-                inputs.unit[0],
-                (inputs.has_reading[0, 0] | inputs.day_priors[0].any(axis=0))[columns],
-                compute_interval_factors(inputs)[columns],
-                site.run_trunk(inputs),
-                site.compute_pooling(inputs, reader.get_mean_counts()),
-            )
-        if "speed" not in quantities:
-            return LiveInputs(reader, origin, quantities, None, np.zeros(len(columns), np.bool_))
-        limits = CONGESTED_RATIO * reader.get_levels("speed").highs[columns]
-        is_congested = reader.history.read_means(np.array([origin]), "speed")[0] < limits
-        return LiveInputs(reader, origin, quantities, limits, is_congested)
+    def prepare_origin(
+        self, history: SiteHistory | History, origin: int, block_limit: int
+    ) -> list[tuple[int, BlockInputs]]:
+        """Refresh blocks for an origin that is not served yet. Return their indexes and inputs."""
+        indexes = self._list_outdated_blocks(history, origin)[:block_limit]
+        return [(index, self._refresh_block(history, index, origin)) for index in indexes]
+
+    def _list_inputs(
+        self, history: SiteHistory | History, origin: int | None
+    ) -> tuple[BlockInputs | None, ...]:
+        return tuple(
+            inputs
+            if origin is not None
+            and (inputs := block.live_inputs.get(origin))
+            and inputs.reader.history is block_history
+            else None
+            for block, block_history in zip(self._network.blocks, history.blocks, strict=True)
+        )
+
+    def _list_outdated_blocks(self, history: SiteHistory | History, origin: int) -> list[int]:
+        """Those with a new interval go first, so that no correction or import delays the feed."""
+        outdated = []
+        all_inputs = self._list_inputs(history, origin)
+        for index, (inputs, block) in enumerate(zip(all_inputs, history.blocks, strict=True)):
+            if block.is_loaded and (inputs is None or inputs.reader.version != block.version):
+                is_past = inputs and inputs.reader.latest_timestamp == block.latest_timestamp
+                outdated.append((bool(is_past), index not in self._round, index))
+        return [index for *_, index in sorted(outdated)]
+
+    def _refresh_block(
+        self, history: SiteHistory | History, index: int, origin: int
+    ) -> BlockInputs:
+        block = self._network.blocks[index]
+        inputs = block.read_live_inputs(history.blocks[index], origin)
+        served = {x: y for x, y in block.live_inputs.items() if x == self.served_origin}
+        block.live_inputs = served | {origin: inputs}
+        return inputs
+
+    def _gather_chunks(
+        self, history: SiteHistory | History, blocks: tuple[BlockInputs | None, ...]
+    ) -> dict[Quantity, list[ChunkInputs | None]]:
+        """A chunk is withheld until all of its blocks have inputs, as in a training batch."""
+        site, previous = self._network, self._entry
+        has_speed = any(block and "speed" in block.quantities for block in blocks)
+        quantities = list_quantities(history.parameters.target, has_speed)
+        chunks: dict[Quantity, list[ChunkInputs | None]] = {name: [] for name in quantities}
+        for chunk_index, chunk in enumerate(site.layout.chunks):
+            sources = {item.block_index: blocks[item.block_index] for item in chunk.sources}
+            is_unchanged = previous and all(previous.blocks[x] is y for x, y in sources.items())
+            for quantity, results in chunks.items():
+                if previous and is_unchanged and quantity in previous.chunks:
+                    results.append(previous.chunks[quantity][chunk_index])
+                elif all(sources.values()):
+                    packed = {
+                        index: block.quantities[quantity].encoder_inputs
+                        for index, block in sources.items()
+                        if block and quantity in block.quantities
+                    }
+                    results.append(site.gather_chunk(chunk_index, packed, 1))
+                else:
+                    results.append(None)
+        return chunks

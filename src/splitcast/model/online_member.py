@@ -1,13 +1,20 @@
-"""The gradients of the online member's loss: for its weights, and for the neighbors."""
+"""The gradients of the online member's loss on one block, for its weights and the neighbors."""
 
 import numpy as np
 
 from splitcast.model import network
-from splitcast.model.batches import Batch
+from splitcast.model.batches import BlockBatch
 from splitcast.model.compiler.autodiff import Tape, compute_gradients, get_value
-from splitcast.model.compiler.executor import CompiledFunction, Workspace
+from splitcast.model.compiler.executor import CompiledFunction, InterpretedFunction, Workspace
 from splitcast.model.compiler.trace import Trace
-from splitcast.model.network import LIVE_CHANNEL_COUNT, Attention, MemberInputs, Pairs, Slots
+from splitcast.model.network import (
+    HEAD_COUNT,
+    LIVE_CHANNEL_COUNT,
+    Attention,
+    MemberInputs,
+    Pairs,
+    Slots,
+)
 from splitcast.model.parameters import Tensors
 from splitcast.model.split_network import arrange_slots, pack_live_channels
 from splitcast.schema.arrays import Booleans, Floats
@@ -24,35 +31,38 @@ class OnlineMember:
         gradients: Tensors,
         pairs: Pairs,
         quantity_index: int,
-        workspace: Workspace,
+        workspace: Workspace | None,
     ) -> None:
-        """`weights` and `gradients` are views of the optimizer's vectors."""
+        """`weights` and `gradients` are views of the optimizers' vectors.
+
+        Without a workspace the pass is not compiled, which pays off only over many runs.
+        """
         self._attention_weights = {
             x: weights[x] for x in weights if x.startswith(("own_", "slot_"))
         }
         self._other_weights = {x: weights[x] for x in weights if x not in self._attention_weights}
         self._gradients, self._quantity_index = gradients, quantity_index
-        shapes = [item.shape for item in network.compute_attention(weights, pairs)[:2]]
+        shapes = [(1, HEAD_COUNT, *item.shape[2:]) for item in pairs]
         self._scores, self._score_gradients = (
             [np.zeros(shape, np.float32) for shape in shapes] for _ in range(2)
         )
-        self._training_pass = CompiledFunction(self._backpropagate_batch, workspace)
+        self._compiled_pass = workspace and CompiledFunction(self._backpropagate_batch, workspace)
         self.reset_attention(pairs)
 
     def reset_attention(self, pairs: Pairs) -> None:
-        self.pairs = pairs
+        self._pairs = pairs
         self._attention: tuple[Attention, Tensors] | None = None  # with the weights on its tape
 
     def backpropagate_labels(
-        self, batch: Batch, embeddings: Floats, mask: Booleans
+        self, batch: BlockBatch, embeddings: Floats, mask: Booleans, is_last: bool
     ) -> tuple[float, Floats, Floats]:
-        """Write the weights' gradients.
+        """Write the weights' gradients. `is_last`: the block rests after this batch.
 
-        Return the mean error, the gradients of `embeddings`, and the result of `arrange_slots`.
+        Return the summed error, the gradients of `embeddings`, and the result of `arrange_slots`.
         """
         if self._attention is None:
             watched = Tape().watch_tensors(self._attention_weights)
-            self._attention = network.compute_attention(watched, self.pairs), watched
+            self._attention = network.compute_attention(watched, self._pairs), watched
             for scores, total, item in zip(
                 self._scores, self._score_gradients, self._attention[0][:2], strict=True
             ):
@@ -60,7 +70,8 @@ class OnlineMember:
             self._batch_count = 0
         attention, attention_weights = self._attention
 
-        error_sum, embedding_gradient, slots = self._training_pass.run(
+        training_pass = self._compiled_pass or InterpretedFunction(self._backpropagate_batch)
+        error_sum, embedding_gradient, slots = training_pass.run(
             embeddings,
             mask,
             batch.uses_neighbors,
@@ -72,13 +83,13 @@ class OnlineMember:
             *batch.congestion,
         )
         self._batch_count += 1
-        if self._batch_count == ATTENTION_INTERVAL:
+        if self._batch_count == ATTENTION_INTERVAL or is_last:
             seeds = list(zip(attention[:2], self._score_gradients, strict=True))
             gradients = compute_gradients(seeds, list(attention_weights.values()))
             for name, gradient in zip(attention_weights, gradients, strict=True):
                 self._gradients[name][:] = gradient
             self._attention = None
-        return float(error_sum) / batch.label_count, embedding_gradient, slots
+        return float(error_sum), embedding_gradient, slots
 
     def _backpropagate_batch(
         self,

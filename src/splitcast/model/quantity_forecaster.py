@@ -1,20 +1,19 @@
-"""Embeds and forecasts one quantity, from an immutable copy of its serving weights."""
+"""Forecasts one quantity of one block, from an immutable copy of its serving weights."""
 
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 
 from splitcast.model import network
 from splitcast.model.blend import BlendWeights, MemberForecasts
-from splitcast.model.live_inputs import LiveInputs
-from splitcast.model.network import Pairs, Slots, Weights
-from splitcast.model.parameters import select_member
-from splitcast.model.split_network import SplitNetwork
+from splitcast.model.block_network import BlockInputs, BlockNetwork
+from splitcast.model.correlations import build_pairs
+from splitcast.model.network import Attention, Slots, Weights
 from splitcast.schema.arrays import Floats
 from splitcast.schema.quantities import Quantity
 
 MAX_ROUNDED_COUNT = 10  # vehicles per label
-CACHED_FORECAST_COUNT = 2  # with and without neighbors
 _ALL_ALLOWED = np.ones((1, 1, 1), np.bool_)
 
 
@@ -29,52 +28,43 @@ class QuantityForecast(NamedTuple):
 
 
 class QuantityForecaster:
-    """Usable from any thread. It keeps its last results when only the other quantity's change."""
-
     def __init__(
         self,
-        split_network: SplitNetwork,
+        block: BlockNetwork,
         quantity: Quantity,
-        weights: Weights,
-        pairs: Pairs,
+        weights: tuple[Weights, Weights],
+        correlation_sums: Floats,
         blend: BlendWeights,
     ) -> None:
-        self._network, self._quantity = split_network, quantity
-        self._weights, self._blend = weights, blend
-        self._members = [
-            (member, network.compute_attention(member, pairs))
-            for member in (split_network.frozen_weights, select_member(weights, "online"))
-        ]
-        self._forecasts: list[tuple[object, QuantityForecast]] = []
+        """`weights` are those of the frozen and the online member."""
+        self._block, self._quantity = block, quantity
+        self._weights, self._correlation_sums, self._blend = weights, correlation_sums, blend
+        self.cache_key = object()  # which, unlike this object, keeps no large array alive
 
-    def encode_live(self, live: LiveInputs) -> Floats:
-        """Return [neighbor, 1, EMBEDDING_SIZE]."""
-        inputs = live.quantities[self._quantity]
-        live_weights, expectations = inputs.pooling
-        channels = network.encode_groups(self._weights, inputs.features, live_weights)
-        return self._network.pack_embeddings(channels, expectations, self._quantity)
+    @cached_property
+    def _attention(self) -> list[Attention]:
+        pairs = build_pairs(self._block.closeness, self._correlation_sums.astype(np.float32))
+        return [network.compute_attention(weights, pairs) for weights in self._weights]
 
-    def get_forecast(self, live: LiveInputs, embeddings: Floats) -> QuantityForecast:
+    def get_forecast(self, live: BlockInputs, embeddings: Floats) -> QuantityForecast:
         """`embeddings` [1, S, C] is from `arrange_slots`."""
-        key, entries = (live, embeddings.tobytes()), self._forecasts
-        forecast = next((item for item_key, item in entries if item_key == key), None)
-        if forecast is None:
-            forecast = self._compute_forecast(live, embeddings)
-            self._forecasts = [(key, forecast), *entries][:CACHED_FORECAST_COUNT]
+        kind, key = (self._quantity, bool(embeddings.any())), (self.cache_key, embeddings.tobytes())
+        entry = live.results.get(kind)
+        if entry is None or entry[0] != key:
+            entry = live.results[kind] = key, self._compute_forecast(live, embeddings)
+        forecast: QuantityForecast = entry[1]
         return forecast
 
-    def _compute_forecast(self, live: LiveInputs, embeddings: Floats) -> QuantityForecast:
+    def _compute_forecast(self, live: BlockInputs, embeddings: Floats) -> QuantityForecast:
         inputs, blend = live.quantities[self._quantity], self._blend
         slots = Slots(network.mask_slots(embeddings, _ALL_ALLOWED)) if embeddings.any() else None
         (frozen, frozen_state), (online, online_state) = (
             network.forecast_values(weights, inputs.member_inputs, attention, slots)
-            for weights, attention in self._members
+            for weights, attention in zip(self._weights, self._attention, strict=True)
         )
-        sides = network.forecast_sides(self._network.frozen_weights, frozen_state)
-        outputs = _join_blocks(np.hstack([frozen, online, sides])) * inputs.unit
+        sides = network.forecast_sides(self._weights[0], frozen_state)
+        outputs = np.hstack([frozen, online, sides])[0] * inputs.unit
         outputs[:2] += inputs.profile
-        columns = self._network.layout.columns
-        outputs = outputs.take(columns, axis=-1)
         members, sides = outputs[:2], outputs[2:] * blend.get_interval_scales(live.is_congested)
         values = np.fmax(members[0] + blend.online_share * (members[1] - members[0]), 0)
         logits = congestion = None
@@ -84,9 +74,8 @@ class QuantityForecaster:
             counts = values * rows_per_bin
             np.divide(np.rint(counts), rows_per_bin, values, where=counts < MAX_ROUNDED_COUNT)
         elif self._quantity == "speed":
-            states = zip(self._members, (frozen_state, online_state), strict=True)
-            by_member = [network.forecast_congestion(weights, x) for (weights, _), x in states]
-            logits = _join_blocks(np.stack(by_member, 1)).take(columns, axis=-1)
+            states = zip(self._weights, (frozen_state, online_state), strict=True)
+            logits = np.vstack([network.forecast_congestion(*item) for item in states])
             blended = logits[0] + blend.congestion_share * (logits[1] - logits[0])
             congestion = network.compute_probabilities(blended.T)
         values = np.ascontiguousarray(values.T)
@@ -100,8 +89,3 @@ class QuantityForecaster:
                 live.origin, members, sides, live.is_congested, logits, live.congested_speeds
             ),
         )
-
-
-def _join_blocks(values: Floats) -> Floats:
-    """[P, F, 3, D] of one row -> [F, 3, P * D]"""
-    return values.transpose(1, 2, 0, 3).reshape(*values.shape[1:3], -1)

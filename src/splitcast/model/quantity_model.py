@@ -1,29 +1,38 @@
-"""The trained state of one quantity: its encoder, its online member, and their measurements."""
+"""The trained state of one quantity: its encoder, its online member, and one model per block."""
+
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
 
-from splitcast.errors import StorageError
 from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.model.batches import Batch
-from splitcast.model.blend import Blend
+from splitcast.model.block_model import BlockModel, SharedMember
+from splitcast.model.block_schedule import BlockSchedule
 from splitcast.model.compiler.executor import Workspace
 from splitcast.model.config import ModelConfig
-from splitcast.model.correlations import CorrelationMeter, build_pairs
+from splitcast.model.forecaster import ServingWeights
 from splitcast.model.online_encoder import OnlineEncoder
-from splitcast.model.online_member import OnlineMember
 from splitcast.model.optimizer import Optimizer
-from splitcast.model.parameters import select_member
-from splitcast.model.quantity_forecaster import QuantityForecaster
+from splitcast.model.parameters import Tensors, select_member
+from splitcast.model.saved_state import (
+    REPLACED_STATE_VERSIONS,
+    STATE_VERSION,
+    Description,
+    SavedQuantity,
+    describe_block,
+)
 from splitcast.model.split_network import SplitNetwork
-from splitcast.model.trainable import STATE_VERSION, Description, TrainableWeights
+from splitcast.model.trainable import SharedWeights
 from splitcast.model.update_budget import UpdateBudget
-from splitcast.schema.array_updates import freeze_array
+from splitcast.protocol.batch_schedule import CYCLE_LENGTH
 from splitcast.schema.arrays import Booleans, Floats
 from splitcast.schema.quantities import Quantity
 
 MEMBER, ENCODER = range(2)  # update budgets
-REPLACED_STATE_VERSIONS = (3, 4)  # of networks that share no tensor with this one
+# Each block that takes new serving weights is forecast again, so an update switches only this many.
+SWITCHED_BLOCK_COUNT = 16
 
 
 class EncodedBatch(msgspec.Struct, frozen=True, eq=False):
@@ -31,151 +40,208 @@ class EncodedBatch(msgspec.Struct, frozen=True, eq=False):
 
     embeddings: Floats  # [neighbor, B, EMBEDDING_SIZE]
     samples: Batch
-    is_first_use: bool
+    step: int
+
+
+# A batch, the gradients of its embeddings, and optionally how many uses of it they stand for.
+ReturnedGradient = tuple[EncodedBatch, Floats] | tuple[EncodedBatch, Floats, int]
 
 
 class TrainResult(msgspec.Struct, frozen=True, eq=False):
     loss: float  # mean absolute error in the readings' unit; 0 without labels
     gradients: Floats  # [neighbor, B, EMBEDDING_SIZE]
+    has_gradient: Booleans  # [neighbor] it was the turn of a block that attends to the neighbor
+    trained_blocks: tuple[int, ...] = ()  # the ids of those that had labels
 
 
 class QuantityModel:
-    blend: Blend
-    _correlations: CorrelationMeter
-    _credited: tuple[History, int] | None  # the version whose readings the budget has counted
-    _forecaster: QuantityForecaster | None
+    """An update changes the shared weights, and the terms of the blocks whose turn it is.
+
+    New serving weights reach the blocks over several updates. Meanwhile the state has both versions
+    of the shared ones, so every block is served from weights of the saved step.
+    """
+
+    _credited: tuple[object, int] | None  # the history and version that the budget has counted
+    _serving: ServingWeights | None
+    _switched_count: int  # of the first blocks, which have the newest serving weights
+    _previous_average: Floats  # which the other blocks have
 
     def __init__(
         self,
         split_network: SplitNetwork,
-        trainable: TrainableWeights,
+        shared: SharedWeights,
         quantity: Quantity,
         config: ModelConfig,
-        cycle_count: int,
+        schedule: BlockSchedule,
         phase: int,
         workspace: Workspace,
     ) -> None:
-        """Each batch is used cycle_count times. `phase` is that of the `Optimizer`."""
+        """`phase` is that of the `Optimizer`."""
         self.quantity = quantity
-        self._network, self._trainable = split_network, trainable
-        self._config, self._cycle_count = config, cycle_count
-        self._description = np.frombuffer(msgspec.json.encode(trainable.description), np.uint8)
-        self._optimizer = Optimizer(trainable.initial, trainable.spans, config, phase)
-        self._gradient = np.zeros_like(trainable.initial)
-        weights, self._gradients = map(
-            trainable.layout.create_views, (self._optimizer.weights, self._gradient)
+        self._network, self._shared = split_network, shared
+        self._config, self._schedule = config, schedule
+        self._cycle_count = schedule.set_length // CYCLE_LENGTH
+        blocks = list(map(describe_block, split_network.blocks))
+        description = Description(
+            STATE_VERSION, shared.pretrained_digest, dict(shared.layout.shapes), blocks
         )
-        self._encoder = OnlineEncoder(split_network, quantity, weights, self._gradients, workspace)
-        self._member = OnlineMember(
-            select_member(weights, "online"),
-            select_member(self._gradients, "online"),
-            split_network.road_pairs,
+        self._description = np.frombuffer(msgspec.json.encode(description), np.uint8)
+        self._optimizer = Optimizer(shared.initial, shared.spans, config, phase)
+        self._gradient = np.zeros_like(shared.initial)
+        weights, gradients = map(
+            shared.layout.create_views, (self._optimizer.weights, self._gradient)
+        )
+        self._encoder = OnlineEncoder(split_network, quantity, weights, gradients, workspace)
+        member = SharedMember(
+            quantity,
             split_network.quantities.index(quantity),
-            workspace,
+            split_network.frozen_weights,
+            select_member(weights, "online"),
+            select_member(gradients, "online"),
+            workspace if schedule.has_long_windows else None,
         )
-        self._reset_training()
+        self.blocks = [BlockModel(block, member, config) for block in split_network.blocks]
+        self._active_blocks: set[int] = set()  # in the middle of their windows
+        self.load_state({})
 
     @property
     def has_trained(self) -> bool:
         return self._optimizer.update_count > 0
 
-    def encode_batch(self, samples: Batch, is_first_use: bool) -> EncodedBatch:
-        return EncodedBatch(self._encoder.compute_embeddings(samples), samples, is_first_use)
+    def encode_batch(self, samples: Batch, step: int) -> EncodedBatch:
+        return EncodedBatch(self._encoder.compute_embeddings(samples), samples, step)
 
     def train_batch(
         self,
-        history: History,
-        labeled: tuple[EncodedBatch, Floats, Booleans] | None,
-        returned_gradients: list[tuple[EncodedBatch, Floats]],
-    ) -> TrainResult | None:
-        """Make one update. `labeled` is a batch with the neighbors' embeddings and their mask."""
+        history: SiteHistory | History,
+        batch: EncodedBatch,
+        embeddings: Floats,
+        mask: Booleans,
+        returned_gradients: Sequence[ReturnedGradient],
+    ) -> TrainResult:
+        """Make one update. The labels of `batch` count only if it has this model's quantity."""
         # Only an update may change the state, because a step without one does not save it.
-        if self._credited != (history, history.version):
-            self._credited = history, history.version
+        if self._credited != (credited := (history, history.version)):
+            self._credited = credited
             self._budget.add_data(history.get_observed_days(), history.latest_timestamp or 0)
-        self._gradient.fill(0)
-        result, member_rate, encoder_rate = None, 0.0, 0.0
-        if labeled and labeled[0].samples.label_count:
-            batch, embeddings, mask = labeled
-            loss, gradients, slots = self._member.backpropagate_labels(
-                batch.samples, embeddings, mask
-            )
-            if batch.is_first_use:
-                self._correlations.add_rows(*batch.samples.signals, slots)
-            result = TrainResult(loss, gradients)
+        result = self._backpropagate_labels(batch, embeddings, mask)
+        member_rate, encoder_rate = 0.0, 0.0
+        if result.trained_blocks:
             member_rate = self._budget.spend_update(MEMBER, self._cycle_count)
-        if self._backpropagate_returned(returned_gradients):
-            encoder_rate = self._config.encoder_rate_factor * self._budget.spend_update(
-                ENCODER, self._cycle_count
-            )
-        rates = encoder_rate, member_rate, self._config.detector_rate_factor * member_rate
-        if self._optimizer.apply_gradient(self._gradient, rates):
+        for _ in range(self._backpropagate_returned(returned_gradients)):
+            encoder_rate += self._budget.spend_update(ENCODER, self._cycle_count)
+        turns = self._schedule.get_turns(batch.step)
+        for turn in turns:
+            rate = self._config.detector_rate_factor * turn.rate_factor * member_rate
+            self.blocks[turn.block_index].apply_gradient(rate)
+        continuing = {turn.block_index for turn in turns if not turn.is_last_step}
+        for index in self._active_blocks - continuing:
+            self.blocks[index].end_window()
+        self._active_blocks = continuing
+        rates = self._config.encoder_rate_factor * encoder_rate, member_rate
+        is_due = self._optimizer.apply_gradient(self._gradient, rates)
+        if is_due and self._switched_count == len(self.blocks):
+            self._previous_average, self._switched_count = self._optimizer.average, 0
             self._optimizer.update_average(self._optimizer.update_count)
-            self._correlations.sum_rows()
-            self.blend.score_forecasts(history, self.quantity)
-            self._reset_serving_state()
+        if self._switched_count < len(self.blocks):
+            self._switch_blocks(history)
         return result
 
-    def create_forecaster(self) -> QuantityForecaster:
+    def get_serving_weights(self) -> ServingWeights:
         """Return the same object until the serving weights change."""
-        if self._forecaster is None:
-            weights = self._trainable.layout.create_views(self._optimizer.average)
-            self._forecaster = QuantityForecaster(
-                self._network, self.quantity, weights, self._member.pairs, self.blend.get_weights()
+        if self._serving is None:
+            self._serving = ServingWeights(
+                self._shared.layout.create_views(self._optimizer.average),
+                tuple(block.forecaster for block in self.blocks),
             )
-        return self._forecaster
+        return self._serving
 
     def get_state(self) -> dict[str, Floats]:
         counters = [STATE_VERSION, self._optimizer.update_count, *self._budget.get_state()]
-        return {
+        state = {
             "description": self._description,
             "weights": self._optimizer.saved_weights,
             "serving_weights": self._optimizer.average,
-            "correlation_sums": self._correlation_sums,
-            "blend": self.blend.state,
             "counters": np.array(counters),
         }
+        if self._switched_count < len(self.blocks):
+            state["previous_serving_weights"] = self._previous_average
+            state["switched_count"] = np.array([self._switched_count])
+        for block in self.blocks:
+            state.update(block.state)
+        return state
 
     def load_state(self, state: dict[str, Floats]) -> bool:
         """Return False and start again if `state` is empty, or has other pretrained weights."""
-        if not state or state["counters"][0] in REPLACED_STATE_VERSIONS:
-            self._reset_training()
-            return False
-        version, update_count, *budget_state = state["counters"].tolist()
-        if version != STATE_VERSION:
-            raise StorageError(f"saved model has version {version:.0f}; expected {STATE_VERSION}")
-        trainable = self._trainable
-        saved = msgspec.json.decode(state["description"].tobytes(), type=Description)
-        if saved.pretrained_digest != trainable.description.pretrained_digest:
-            self._reset_training()
-            return False
-        weights, average = (
-            trainable.convert_vector(saved, state[name]) for name in ("weights", "serving_weights")
-        )
-        self._optimizer.resume(weights, average, int(update_count))
-        self._budget.load_state(budget_state)
-        self._credited = None
-        has_same_layout = saved == trainable.description
-        self._correlations = CorrelationMeter(
-            state["correlation_sums"] if has_same_layout else self._network.empty_sums
-        )
-        self.blend.state[:] = state["blend"]
-        self._reset_serving_state()
-        return True
-
-    def _reset_training(self) -> None:
-        initial = self._trainable.initial
-        self._optimizer.resume(initial, initial, 0)
+        is_replaced = not state or state["counters"][0] in REPLACED_STATE_VERSIONS
+        saved = None if is_replaced else SavedQuantity(state)
+        if saved and saved.description.pretrained_digest != self._shared.pretrained_digest:
+            saved = None
         self._budget = UpdateBudget(2, self._config)
-        self._credited = None
-        self._correlations = CorrelationMeter(self._network.empty_sums)
-        self.blend = Blend()
-        self._reset_serving_state()
+        self._credited = self._serving = None
+        if saved:
+            saved.check_shapes(self._shared)
+            state = dict(saved.state)
+            _, update_count, *budget_state = state["counters"].tolist()
+            self._optimizer.resume(state["weights"], state["serving_weights"], int(update_count))
+            self._budget.load_state(budget_state)
+        else:
+            state = {}
+            self._optimizer.resume(self._shared.initial, self._shared.initial, 0)
+        self._previous_average = state.get("previous_serving_weights", self._optimizer.average)
+        switched_count = state["switched_count"][0] if "switched_count" in state else np.inf
+        self._switched_count = int(min(switched_count, len(self.blocks)))
+        new, old = map(self._select_online, (self._optimizer.average, self._previous_average))
+        for index, block in enumerate(self.blocks):
+            block.load_state(saved, new if index < self._switched_count else old)
+        return saved is not None
 
-    def _backpropagate_returned(self, returned: list[tuple[EncodedBatch, Floats]]) -> bool:
-        """Limit each neighbor's norm in the returned gradients; return whether any is nonzero."""
-        limit, has_gradient = self._config.returned_gradient_limit, False
-        for stashed, gradient in returned:
+    def adopt_forecasters(self, other: "QuantityModel") -> None:
+        """Keep the cached forecasts of the blocks shared with `other`, whose state was loaded."""
+        sources = {(x.block, i < other._switched_count): x for i, x in enumerate(other.blocks)}
+        for index, item in enumerate(self.blocks):
+            if source := sources.get((item.block, index < self._switched_count)):
+                item.forecaster, item.blend.pending = source.forecaster, source.blend.pending
+        self._serving = None
+
+    def _select_online(self, vector: Floats) -> Tensors:
+        return select_member(self._shared.layout.create_views(vector), "online")
+
+    def _backpropagate_labels(
+        self, batch: EncodedBatch, embeddings: Floats, mask: Booleans
+    ) -> TrainResult:
+        """Write the gradients of the shared weights, as a sum over the step's blocks."""
+        gradients, has_gradient = np.zeros_like(embeddings), np.zeros(len(embeddings), np.bool_)
+        error_sum, label_count, block_ids, earlier_sum = 0.0, 0, list[int](), None
+        self._gradient.fill(0)
+        is_labeled = batch.samples.quantity == self.quantity
+        for turn in self._schedule.get_turns(batch.step) if is_labeled else ():
+            index, blocks = turn.block_index, batch.samples.blocks
+            neighbors = self._network.layout.block_neighbors[index]
+            has_gradient[neighbors] = True
+            # A large site would otherwise keep two sets of batches in memory.
+            is_dropped = turn.is_last_use and not self._schedule.has_long_windows
+            samples = blocks.pop(index, None) if is_dropped else blocks.get(index)
+            if samples is None or not samples.label_count:
+                continue
+            if block_ids:  # a block's pass overwrites the shared gradients
+                earlier_sum = self._gradient + (0 if earlier_sum is None else earlier_sum)
+                self._gradient.fill(0)
+            block_errors, block_gradients = self.blocks[index].backpropagate_labels(
+                samples, embeddings.take(neighbors, 0), mask.take(neighbors, 0), turn
+            )
+            gradients[neighbors] += block_gradients
+            error_sum, label_count = error_sum + block_errors, label_count + samples.label_count
+            block_ids.append(self.blocks[index].block.block_id)
+            self._active_blocks.add(index)
+        if earlier_sum is not None:
+            self._gradient += earlier_sum
+        return TrainResult(error_sum / max(label_count, 1), gradients, has_gradient, (*block_ids,))
+
+    def _backpropagate_returned(self, returned: Sequence[ReturnedGradient]) -> int:
+        """Limit each neighbor's norm. Return the highest use count of a nonzero gradient, or 0."""
+        limit, highest_count = self._config.returned_gradient_limit, 0
+        for stashed, gradient, *optional in returned:
             squared_norm = float(np.vdot(gradient, gradient))  # infinite on overflow
             if squared_norm == 0:
                 continue
@@ -183,13 +249,15 @@ class QuantityModel:
                 gradient = gradient.clip(-limit, limit)  # so that the squares cannot overflow
                 norms = np.sqrt((gradient * gradient).sum(axis=(1, 2), keepdims=True))
                 gradient *= limit / np.maximum(norms, limit)
-            self._encoder.add_gradients(stashed.samples, gradient)
-            has_gradient = True
-        return has_gradient
+            use_count = optional[0] if optional else 1
+            self._encoder.add_gradients(stashed.samples, gradient * np.float32(use_count))
+            highest_count = max(highest_count, use_count)
+        return highest_count
 
-    def _reset_serving_state(self) -> None:
-        self._member.reset_attention(
-            build_pairs(self._network.layout.closeness, self._correlations.sums)
-        )
-        self._correlation_sums = freeze_array(self._correlations.sums)
-        self._forecaster = None
+    def _switch_blocks(self, history: SiteHistory | History) -> None:
+        start, weights = self._switched_count, self._select_online(self._optimizer.average)
+        self._switched_count = min(start + SWITCHED_BLOCK_COUNT, len(self.blocks))
+        for index in range(start, self._switched_count):
+            block_history, update_count = history.blocks[index], self._optimizer.update_count
+            self.blocks[index].update_serving_state(block_history, update_count, weights)
+        self._serving = None

@@ -1,4 +1,4 @@
-"""Reads a site's history as network inputs."""
+"""Reads a block's history as network inputs."""
 
 from dataclasses import replace
 
@@ -8,7 +8,6 @@ from splitcast.history.baselines import read_rounded_means
 from splitcast.history.congestion import compute_free_flow_speeds
 from splitcast.history.history import History
 from splitcast.model.features import Inputs, build_inputs, mark_readings
-from splitcast.model.site_layout import SiteLayout
 from splitcast.model.window import (
     COVARIATE_LAGS,
     TRAINING_LAGS,
@@ -24,16 +23,16 @@ _HOUR_SAMPLE_AGES_S = np.array([HOUR_S // 6, HOUR_S * 2 // 3])
 
 
 class SampleReader:
-    """One version of a history, as a `ReadingSource` in the column order of the layout."""
+    """One version of a block's history, as a `ReadingSource`."""
 
-    def __init__(self, history: History, layout: SiteLayout) -> None:
+    def __init__(self, history: History) -> None:
         self.history, self.version, self.grid = history, history.version, history.grid
-        self._layout = layout
+        self.latest_timestamp = history.latest_timestamp
         day_count = max(history.parameters.history_days, COVARIATE_LAGS[-1] + 1)
         self._all_lags = np.arange(1, day_count)
         self._training_lags = TRAINING_LAGS[day_count > TRAINING_LAGS]
         self._levels: dict[Quantity, Levels] = {}
-        self._mean_counts: Floats = np.zeros(len(layout.detector_indices), np.float32)
+        self._mean_counts: Floats = np.zeros(len(history.detector_ids), np.float32)
 
     def is_current(self, history: History) -> bool:
         return self.history is history and self.version == history.version
@@ -47,13 +46,13 @@ class SampleReader:
         return self._levels[quantity]
 
     def get_mean_counts(self) -> Floats:
-        """Return each column's mean flow: NaN if it has none, and 0 if the site has no flows."""
+        """Return each column's mean flow: NaN if it has none, and 0 if the block has no flows."""
         if self.has_quantity("flow"):
             self.get_levels("flow")
         return self._mean_counts
 
     def read_means(self, end_times: Integers, quantity: Quantity | None = None) -> Floats:
-        return self._order_columns(self.history.read_means(end_times, quantity))
+        return self.history.read_means(end_times, quantity)
 
     def read_hour_means(self, end_times: Integers, quantity: Quantity) -> Floats:
         """Only the target has hourly means. For another quantity, two bins of the hour stand in."""
@@ -61,23 +60,23 @@ class SampleReader:
         interval_s = self.grid.interval_s
         end_times = end_times * (end_times <= (self.history.latest_timestamp or 0) + interval_s)
         if quantity == self.history.parameters.target:
-            return self._order_columns(self.history.read_hour_means(end_times))
+            return self.history.read_hour_means(end_times)
         ages_s = _HOUR_SAMPLE_AGES_S // interval_s * interval_s
         return average_present(self.read_means(np.add.outer(-ages_s, end_times), quantity))
 
     def read_rounded_means(self, end_times: Integers, quantity: Quantity) -> Floats:
-        return self._order_columns(read_rounded_means(self.history, end_times, quantity))
+        return read_rounded_means(self.history, end_times, quantity)
 
     def read_live_inputs(self, origin: int, quantity: Quantity) -> Inputs:
         """Round a new detector's first readings, which its forecast would otherwise reveal."""
         window = read_window(self, quantity, np.array([origin]), self._all_lags)
-        levels, block_count = self.get_levels(quantity), self._layout.block_count
+        levels = self.get_levels(quantity)
         counts = (window.today[0] >= 0).sum(axis=0)
         if (is_new := counts < MIN_EXACT_COLUMNS).any():
             counts[is_new] += (window.days[..., is_new] >= 0).sum(axis=(0, 1, 2))
             is_new = counts < MIN_EXACT_COLUMNS
         if not is_new.any():
-            return build_inputs(window, levels, block_count)
+            return build_inputs(window, levels, 1)
         source = _RoundingSource(self, quantity, is_new)
         samples = self.history.sample_window(quantity, source.read_means)
         rounded = window
@@ -85,26 +84,21 @@ class SampleReader:
             rounded = read_window(source, quantity, np.array([origin]), self._all_lags)
             samples = np.vstack([samples, rounded.today[0]])
         elif not (samples[:, is_new] >= 0).any():
-            return build_inputs(window, levels, block_count)
+            return build_inputs(window, levels, 1)
         means, highs = np.where(is_new, _summarize_samples(samples), levels)
-        inputs = build_inputs(rounded, Levels(means, highs), block_count)
+        inputs = build_inputs(rounded, Levels(means, highs), 1)
         return replace(inputs, has_reading=mark_readings(window))
 
     def read_training_inputs(
         self, origins: Integers, quantity: Quantity, hidden_s: Integers
     ) -> Inputs:
         window = read_window(self, quantity, origins, self._training_lags, hidden_s)
-        window.labels[:, :, ~self._layout.is_scored] = np.nan
         is_unlearned = self.history.find_unlearned_bins(origins[:, None] + self.grid.label_ends_s)
-        window.labels[self._order_columns(is_unlearned)] = np.nan
-        return build_inputs(window, self.get_levels(quantity), self._layout.block_count)
-
-    def _order_columns(self, values: Floats) -> Floats:
-        is_split = self._layout.block_count > 1
-        return values.take(self._layout.detector_indices, axis=-1) if is_split else values
+        window.labels[is_unlearned] = np.nan
+        return build_inputs(window, self.get_levels(quantity), 1)
 
     def _compute_levels(self, quantity: Quantity) -> Levels:
-        samples = self._order_columns(self.history.sample_window(quantity))
+        samples = self.history.sample_window(quantity)
         if quantity == "flow":  # the levels have a floor, and a substitute for an unknown mean
             self._mean_counts = average_present(samples)
         return _summarize_samples(samples)

@@ -6,8 +6,8 @@ shift therefore moves the sent and the received channels alike, whatever each ch
 
 import numpy as np
 
+from splitcast.model.edge_layout import SLOT_COUNT
 from splitcast.model.network import CHANNEL_COUNT, LIVE_CHANNEL_COUNT
-from splitcast.model.site_layout import SLOT_COUNT
 from splitcast.schema.arrays import Floats
 
 MIN_SENT_NORM = 0.3  # of the mean live channels; a normal day stays below it

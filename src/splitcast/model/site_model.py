@@ -1,105 +1,130 @@
 """A site's trainable model: batches in, gradients for the neighbors out."""
 
+from collections.abc import Sequence
 from dataclasses import replace
 
-import numpy as np
 import xxhash
+from msgspec import structs
 
 from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.model.batches import BatchCache
+from splitcast.model.block_schedule import BlockSchedule
 from splitcast.model.compiler.executor import Workspace
 from splitcast.model.config import ModelConfig
+from splitcast.model.edge_layout import compute_edge_slots, compute_group_digest
 from splitcast.model.forecaster import Forecaster, Prediction
 from splitcast.model.live_inputs import LiveInputCache
 from splitcast.model.parameters import select_member
-from splitcast.model.quantity_model import EncodedBatch, QuantityModel, TrainResult
+from splitcast.model.quantity_model import (
+    EncodedBatch,
+    QuantityModel,
+    ReturnedGradient,
+    TrainResult,
+)
+from splitcast.model.site_layout import SiteLayout
 from splitcast.model.split_network import SplitNetwork
-from splitcast.model.trainable import TrainableWeights
-from splitcast.protocol.batch_schedule import CYCLE_LENGTH, get_cycle_count
+from splitcast.model.trainable import SharedWeights
+from splitcast.protocol.batch_schedule import get_cycle_count
+from splitcast.region.blocks import Partition
 from splitcast.region.manifest import Manifest
 from splitcast.schema.arrays import Booleans, Floats
 
-__all__ = ["EncodedBatch", "SiteModel", "TrainResult"]
+__all__ = ["EncodedBatch", "ReturnedGradient", "SiteModel", "TrainResult"]
 
 
 class SiteModel:
     """One `QuantityModel` for the target, and one for speed if that is another quantity.
 
     A batch trains one of them. Deterministic: the same calls give the same weights. Used by one
-    thread.
+    thread. Each history that it is given must have the blocks of its partition.
     """
 
     has_discarded_state = False  # the last `load_state` could not use the saved weights
+    _history: SiteHistory | History | None = None  # of the last `encode_batch`, like `_origin`
+    _origin = 0
+    _forecaster: Forecaster | None = None
+    _observed: Prediction | None = None
+    _loss = 0.0
 
-    def __init__(self, manifest: Manifest, site_id: str, config: ModelConfig) -> None:
-        # A batch that is used several times counts once, in the rate, the average and correlations.
-        self._cycle_count = get_cycle_count(manifest.parameters)
-        config = replace(
-            config,
-            average_decay=config.average_decay ** (1 / self._cycle_count),
-            average_interval=config.average_interval * self._cycle_count,
+    def __init__(
+        self, manifest: Manifest, site_id: str, config: ModelConfig, partition: Partition = ()
+    ) -> None:
+        """`partition` has the detector ids of each block. By default there is one block."""
+        self._build_parts(manifest, site_id, config, partition, None)
+
+    def reconfigure(
+        self, manifest: Manifest, config: ModelConfig, partition: Partition = ()
+    ) -> "SiteModel":
+        """Return a model with these weights, in which unchanged blocks keep what they computed."""
+        model = SiteModel.__new__(SiteModel)
+        is_comparable = config == self._config and manifest.parameters == self._parameters
+        model._build_parts(
+            manifest, self._site_id, config, partition, self if is_comparable else None
         )
-        seed = xxhash.xxh3_64_intdigest(f"{manifest.parameters.seed}:{site_id}".encode())
-        self._network = site = SplitNetwork(manifest, site_id, config)
-        trainable, workspace = TrainableWeights(site), Workspace()
-        self._models = {
-            quantity: QuantityModel(
-                site, trainable, quantity, config, self._cycle_count, seed >> 32, workspace
-            )
-            for quantity in site.quantities
-        }
-        self._batches = BatchCache(site, seed, config)
-        self._live_inputs = LiveInputCache(site)
-        self._history: History | None = None
-        self._forecaster: Forecaster | None = None
-        self._loss = 0.0
+        model.load_state(self.get_state())
+        for quantity, item in model._models.items() if is_comparable else ():
+            item.adopt_forecasters(self._models[quantity])
+        return model
 
-    def encode_batch(self, history: History, batch_step: int, origin: int) -> EncodedBatch:
+    def get_slot_digests(self, neighbor_id: str) -> tuple[tuple[int, ...], tuple[int, ...]]:
+        """Return the digests of the groups in the sent slots, and in the received ones."""
+        sent, received = (tuple(map(compute_group_digest, x)) for x in self._edges[neighbor_id])
+        return sent, received
+
+    def encode_batch(
+        self, history: SiteHistory | History, batch_step: int, origin: int
+    ) -> EncodedBatch:
         """Embed the samples that `get_batch_origins` gives for batch_step and origin."""
-        self._history = history
-        samples = self._batches.get_batch(self._live_inputs.get_reader(history), batch_step, origin)
-        is_first_use = batch_step // CYCLE_LENGTH % self._cycle_count == 0
-        return self._models[samples.quantity].encode_batch(samples, is_first_use)
+        self._history, self._origin = history, origin
+        samples = self._batches.get_batch(history, batch_step, origin)
+        return self._models[samples.quantity].encode_batch(samples, batch_step)
 
     def train_batch(
         self,
         batch: EncodedBatch,
         neighbor_embeddings: Floats,
         neighbor_mask: Booleans,
-        returned_gradients: list[tuple[EncodedBatch, Floats]],
+        returned_gradients: Sequence[ReturnedGradient],
     ) -> TrainResult:
         """Update the online member from batch, and the encoders from returned_gradients.
 
         The loss is that of the target's last batch.
         """
         assert self._history is not None, "encode_batch has not been called"
-        result, labeled = None, (batch, neighbor_embeddings, neighbor_mask)
-        for row, (quantity, model) in enumerate(self._models.items()):
+        results = {}
+        for quantity, model in self._models.items():
             returned = [item for item in returned_gradients if item[0].samples.quantity == quantity]
-            if batch.samples.quantity == quantity:
-                result = model.train_batch(self._history, labeled, returned)
-                if row == 0:
-                    self._loss = 0.0 if result is None else result.loss
-            elif returned:
-                model.train_batch(self._history, None, returned)
-        gradients = np.zeros_like(neighbor_embeddings) if result is None else result.gradients
-        return TrainResult(self._loss, gradients)
+            if returned or batch.samples.quantity == quantity:
+                results[quantity] = model.train_batch(
+                    self._history, batch, neighbor_embeddings, neighbor_mask, returned
+                )
+        self._batches.prepare_next_set(self._history, batch.step, self._origin)
+        result = results[batch.samples.quantity]
+        if batch.samples.quantity != self._parameters.target:
+            return structs.replace(result, loss=self._loss)
+        self._loss = result.loss
+        return result
 
     def observe_prediction(self, prediction: Prediction) -> None:
         """Keep one served forecast per bin until its labels can weigh the members."""
-        for quantity, members in prediction.members.items():
-            if self._history and members.origin % self._history.grid.bin_s == 0:
-                self._models[quantity].blend.add_forecasts(members)
+        if self._history is None or prediction is self._observed:
+            return
+        self._observed, bin_s = prediction, self._history.grid.bin_s
+        for index, block in enumerate(self._network.blocks):
+            for quantity, members in prediction.members.get(block.block_id, {}).items():
+                if members.origin % bin_s == 0:
+                    self._models[quantity].blocks[index].blend.add_forecasts(members)
 
     def create_forecaster(self) -> Forecaster:
         """Return the same object until the serving weights change."""
-        parts = {quantity: model.create_forecaster() for quantity, model in self._models.items()}
+        parts = {quantity: model.get_serving_weights() for quantity, model in self._models.items()}
         if self._forecaster is None or self._forecaster.parts != parts:
-            self._forecaster = Forecaster(parts, self._live_inputs)
+            self._forecaster = Forecaster(self._network, parts, self._live_inputs)
         return self._forecaster
 
     def get_state(self) -> dict[str, Floats]:
-        """Return arrays for a checkpoint. The next update overwrites them.
+        """Return arrays for a checkpoint. One that has not changed is the same object as before.
 
         Those of the speed beside the target have a prefix, and are omitted until it has trained.
         """
@@ -116,3 +141,38 @@ class SiteModel:
         self.has_discarded_state = not target.load_state(state)
         for model in others:
             model.load_state(select_member(state, model.quantity))
+
+    def _build_parts(
+        self,
+        manifest: Manifest,
+        site_id: str,
+        config: ModelConfig,
+        partition: Partition,
+        previous: "SiteModel | None",
+    ) -> None:
+        self._site_id: str = site_id
+        self._config: ModelConfig = config
+        self._parameters = manifest.parameters
+        # A batch that is used several times counts once, in the rate, the average and correlations.
+        cycle_count = get_cycle_count(manifest.parameters)
+        config = replace(
+            config,
+            average_decay=config.average_decay ** (1 / cycle_count),
+            average_interval=config.average_interval * cycle_count,
+        )
+        seed = xxhash.xxh3_64_intdigest(f"{manifest.parameters.seed}:{site_id}".encode())
+        self._edges = compute_edge_slots(manifest, site_id, config.group_size)
+        reusable_blocks = previous._network.blocks if previous else []
+        partition = partition or (manifest.sites[site_id].detectors,)
+        layout = SiteLayout(manifest, site_id, partition, self._edges)
+        site = SplitNetwork(layout, manifest.parameters.target, config, reusable_blocks)
+        self._network: SplitNetwork = site
+        schedule = BlockSchedule(len(site.blocks), cycle_count)
+        shared, workspace = SharedWeights(site.pretrained), Workspace()
+        self._models = {
+            quantity: QuantityModel(site, shared, quantity, config, schedule, seed >> 32, workspace)
+            for quantity in site.quantities
+        }
+        self._batches = BatchCache(site, schedule, seed, config)
+        served_origin = previous._live_inputs.served_origin if previous else None
+        self._live_inputs: LiveInputCache = LiveInputCache(site, served_origin)

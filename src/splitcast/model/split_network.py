@@ -1,18 +1,18 @@
 """The network as one site runs it: its layout, the pretrained weights and the disclosure rules."""
 
+from collections.abc import Mapping, Sequence
+
 import numpy as np
 
-from splitcast.model import network
+from splitcast.model.block_network import BlockNetwork, list_quantities
 from splitcast.model.config import ModelConfig
-from splitcast.model.correlations import build_pairs, create_sums
-from splitcast.model.disclosure import DisclosureRules, Pooling
-from splitcast.model.features import Inputs
-from splitcast.model.network import CHANNEL_COUNT, CHANNEL_LIMIT, LIVE_CHANNEL_COUNT, MemberInputs
+from splitcast.model.disclosure import DisclosureRules
+from splitcast.model.edge_layout import SLOT_COUNT
+from splitcast.model.encoder_inputs import ChunkInputs, gather_chunk_inputs
+from splitcast.model.network import CHANNEL_COUNT, CHANNEL_LIMIT, LIVE_CHANNEL_COUNT
 from splitcast.model.parameters import load_pretrained_weights, select_member
-from splitcast.model.site_layout import SLOT_COUNT, SiteLayout
-from splitcast.model.window import ReadingSource
+from splitcast.model.site_layout import SiteLayout
 from splitcast.protocol.messages import EMBEDDING_SIZE
-from splitcast.region.manifest import Manifest
 from splitcast.schema.arrays import Booleans, Floats
 from splitcast.schema.quantities import Quantity
 
@@ -22,33 +22,45 @@ _FLAG_START = SLOT_COUNT * CHANNEL_COUNT
 
 
 class SplitNetwork:
-    def __init__(self, manifest: Manifest, site_id: str, config: ModelConfig) -> None:
-        target = manifest.parameters.target
-        # In the order of a live embedding's rows
-        self.quantities: tuple[Quantity, ...] = (
-            (target,) if target == "speed" else (target, "speed")
-        )
-        self.layout = layout = SiteLayout(manifest, site_id, config.group_size)
+    """The parts of a site's network that training does not change."""
+
+    def __init__(
+        self,
+        layout: SiteLayout,
+        target: Quantity,
+        config: ModelConfig,
+        reusable_blocks: Sequence[BlockNetwork] = (),
+    ) -> None:
+        """`reusable_blocks` must have the pretrained weights of `config`."""
+        self.quantities = list_quantities(target)
+        self.layout = layout
         self.pretrained = load_pretrained_weights(config.weights)
         self.frozen_weights = select_member(self.pretrained, "frozen")
-        self.disclosure = DisclosureRules(layout.membership, config)
-        self.empty_sums = create_sums(layout.block_count, layout.block_size, len(layout.slot_ids))
-        self.road_pairs = build_pairs(layout.closeness, self.empty_sums)
+        trunk_weights = select_member(self.pretrained, "trunk")
+        reusable = {block.layout.detector_ids: block for block in reusable_blocks}
+        self.blocks = [
+            block
+            if (block := reusable.get(item.detector_ids)) and block.layout == item
+            else BlockNetwork(item, trunk_weights)
+            for item in layout.blocks
+        ]
+        self.gradient_rules = DisclosureRules(np.zeros((0, 0), np.float32), config)
+        self._chunk_rules = [DisclosureRules(chunk.membership, config) for chunk in layout.chunks]
         self._level_step = CHANNEL_LIMIT / config.level_count
-        self._trunk_weights = select_member(self.pretrained, "trunk")
-        self._trunk_attention = network.compute_own_attention(self._trunk_weights, self.road_pairs)
 
-    def list_quantities(self, source: ReadingSource) -> tuple[Quantity, ...]:
-        """Return `quantities`, without a second one that `source` lacks."""
-        return self.quantities if source.has_quantity("speed") else self.quantities[:1]
+    def gather_chunk(self, index: int, blocks: Mapping[int, Floats], row_count: int) -> ChunkInputs:
+        """The arguments after the chunk's index are those of `gather_chunk_inputs`."""
+        chunk, rules = self.layout.chunks[index], self._chunk_rules[index]
+        return gather_chunk_inputs(chunk, rules, blocks, row_count)
 
-    def run_trunk(self, inputs: Inputs) -> MemberInputs:
-        return network.run_trunk(self._trunk_weights, inputs, self._trunk_attention)
-
-    def compute_pooling(self, inputs: Inputs, mean_counts: Floats) -> Pooling:
-        """Return the pooling of the own detectors into the slots of all neighbors."""
-        groups = self.disclosure.compute_pooling(inputs, mean_counts)
-        return Pooling(*(item @ self.layout.slot_selection for item in groups))
+    def select_slots(self, chunks: Sequence[Floats | None], shape: tuple[int, int]) -> Floats:
+        """[*shape, group] per chunk, or None if it is withheld -> [*shape, S] of all neighbors"""
+        groups = [
+            np.zeros((*shape, len(chunk.groups)), np.float32) if values is None else values
+            for chunk, values in zip(self.layout.chunks, chunks, strict=True)
+        ]
+        groups.append(np.zeros((*shape, 1), np.float32))
+        return np.concatenate(groups, 2).take(self.layout.slot_groups, axis=2)
 
     def pack_embeddings(self, live: Floats, expectations: Floats, quantity: Quantity) -> Floats:
         """[B, channel, S] twice -> [neighbor, B, EMBEDDING_SIZE], as it leaves the site."""

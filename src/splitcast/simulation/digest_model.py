@@ -3,6 +3,7 @@
 It takes the arithmetic out of a simulation, and any change to an input changes all later bits.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import cast
 
@@ -10,10 +11,12 @@ import numpy as np
 import xxhash
 
 from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import Forecaster, LiveEncoding, Prediction
-from splitcast.model.site_model import EncodedBatch, SiteModel, TrainResult
+from splitcast.model.site_model import EncodedBatch, ReturnedGradient, SiteModel, TrainResult
 from splitcast.protocol.messages import BATCH_SIZE, EMBEDDING_SIZE
+from splitcast.region.blocks import Partition
 from splitcast.region.manifest import Manifest, SiteEntry
 from splitcast.schema.arrays import Booleans, Floats
 from splitcast.schema.quantities import HORIZONS_MIN
@@ -24,9 +27,13 @@ _VALUE_TABLE = np.random.default_rng(0).standard_normal(1 << 17, np.float32)
 
 @dataclass(frozen=True, eq=False)
 class _Encoding:
-    """The only part of a batch or a live encoding that the engine reads."""
+    """The parts of a batch or a live encoding that the engine reads."""
 
     embeddings: Floats
+    origin: int = 0
+    latest_reading: int | None = None
+    is_complete: bool = True
+    typical: None = None
 
 
 def _derive_values(digest: int, neighbor_count: int, row_count: int) -> Floats:
@@ -40,9 +47,14 @@ class DigestForecaster(Forecaster):
         self._site = site
         self._digest = digest
 
-    def encode_live(self, history: History, origin: int) -> LiveEncoding:
+    def encode_live(
+        self, history: SiteHistory | History, origin: int, block_limit: int | None = None
+    ) -> LiveEncoding:
         values = _derive_values(self._digest + origin, len(self._site.neighbors), 1)
-        return cast(LiveEncoding, _Encoding(values))
+        return cast(LiveEncoding, _Encoding(values, origin, history.latest_timestamp))
+
+    def prepare_origin(self, encoding: LiveEncoding, origin: int, block_limit: int) -> None:
+        """It has nothing to compute."""
 
     def predict(
         self, encoding: LiveEncoding, neighbor_embeddings: Floats, neighbor_mask: Booleans
@@ -52,11 +64,15 @@ class DigestForecaster(Forecaster):
 
 
 class DigestModel(SiteModel):
-    def __init__(self, manifest: Manifest, site_id: str, config: ModelConfig) -> None:
+    def __init__(
+        self, manifest: Manifest, site_id: str, config: ModelConfig, partition: Partition = ()
+    ) -> None:
         self._site = manifest.sites[site_id]
         self._digest = xxhash.xxh3_64_intdigest(site_id.encode())
 
-    def encode_batch(self, history: History, batch_step: int, origin: int) -> EncodedBatch:
+    def encode_batch(
+        self, history: SiteHistory | History, batch_step: int, origin: int
+    ) -> EncodedBatch:
         values = _derive_values(self._digest + batch_step, len(self._site.neighbors), BATCH_SIZE)
         return cast(EncodedBatch, _Encoding(values))
 
@@ -65,12 +81,13 @@ class DigestModel(SiteModel):
         batch: EncodedBatch,
         neighbor_embeddings: Floats,
         neighbor_mask: Booleans,
-        returned_gradients: list[tuple[EncodedBatch, Floats]],
+        returned_gradients: Sequence[ReturnedGradient],
     ) -> TrainResult:
-        gradients = (values for _, values in returned_gradients)
+        gradients = (item[1] for item in returned_gradients)
         for array in (batch.embeddings, neighbor_embeddings, neighbor_mask, *gradients):
             self._digest = xxhash.xxh3_64_intdigest(array.tobytes(), self._digest)
-        return TrainResult(0.0, _derive_values(self._digest, len(self._site.neighbors), BATCH_SIZE))
+        values = _derive_values(self._digest, len(self._site.neighbors), BATCH_SIZE)
+        return TrainResult(0.0, values, np.ones(len(values), np.bool_))
 
     def observe_prediction(self, prediction: Prediction) -> None:
         """It has no members to weigh."""

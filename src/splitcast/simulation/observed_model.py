@@ -5,6 +5,7 @@ counters or audit log being right.
 """
 
 from collections import deque
+from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any, NamedTuple
 
@@ -12,10 +13,12 @@ import xxhash
 from numpy.typing import NDArray
 
 from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import Forecaster, LiveEncoding, Prediction
-from splitcast.model.site_model import EncodedBatch, SiteModel, TrainResult
+from splitcast.model.site_model import EncodedBatch, ReturnedGradient, SiteModel, TrainResult
 from splitcast.protocol.batch_schedule import get_batch_origins
+from splitcast.region.blocks import Partition
 from splitcast.region.manifest import Manifest
 from splitcast.schema.arrays import Booleans, Floats, Integers
 
@@ -56,8 +59,13 @@ class ObservedForecaster(Forecaster):
         self._state_digest = digest
         self._records = predictions
 
-    def encode_live(self, history: History, origin: int) -> LiveEncoding:
-        return self._source.encode_live(history, origin)
+    def encode_live(
+        self, history: SiteHistory | History, origin: int, block_limit: int | None = None
+    ) -> LiveEncoding:
+        return self._source.encode_live(history, origin, block_limit)
+
+    def prepare_origin(self, encoding: LiveEncoding, origin: int, block_limit: int) -> None:
+        self._source.prepare_origin(encoding, origin, block_limit)
 
     def predict(
         self, encoding: LiveEncoding, neighbor_embeddings: Floats, neighbor_mask: Booleans
@@ -73,13 +81,17 @@ class ObservedForecaster(Forecaster):
 
 
 class ObservedModel(SiteModel):
-    def __init__(self, manifest: Manifest, site_id: str, config: ModelConfig) -> None:
-        super().__init__(manifest, site_id, config)
+    def __init__(
+        self, manifest: Manifest, site_id: str, config: ModelConfig, partition: Partition = ()
+    ) -> None:
+        super().__init__(manifest, site_id, config, partition)
         self.batches: deque[BatchRecord] = deque(maxlen=RECORD_LIMIT)  # newest first
         self.predictions: deque[PredictionRecord] = deque(maxlen=RECORD_LIMIT)  # newest first
         self.training_inputs: list[TrainingInputs] = []  # emptied by the reader
 
-    def encode_batch(self, history: History, batch_step: int, origin: int) -> EncodedBatch:
+    def encode_batch(
+        self, history: SiteHistory | History, batch_step: int, origin: int
+    ) -> EncodedBatch:
         batch = super().encode_batch(history, batch_step, origin)
         origins = get_batch_origins(history.parameters, batch_step, origin)
         self.batches.appendleft(BatchRecord(batch, batch_step, origins))
@@ -90,9 +102,9 @@ class ObservedModel(SiteModel):
         batch: EncodedBatch,
         neighbor_embeddings: Floats,
         neighbor_mask: Booleans,
-        returned_gradients: list[tuple[EncodedBatch, Floats]],
+        returned_gradients: Sequence[ReturnedGradient],
     ) -> TrainResult:
-        gradients = [(self._find_record(key).step, values) for key, values in returned_gradients]
+        gradients = [(self._find_record(item[0]).step, item[1]) for item in returned_gradients]
         self.training_inputs.append(
             TrainingInputs(self._find_record(batch), neighbor_mask, gradients)
         )

@@ -53,3 +53,16 @@ class CompiledFunction:
         plan.bind_memory(self._memory)
         self._inputs, self._outputs = plan.inputs, plan.outputs
         self._calls = [(call.function, tuple(call.arguments)) for call in plan.calls]
+
+
+class InterpretedFunction:
+    """Runs a function that was written for `CompiledFunction` directly, on the real arrays."""
+
+    def __init__(self, function: Callable[..., Sequence[Array]]) -> None:
+        self._function = function
+
+    def run(self, *inputs: Array) -> list[Array]:
+        return list(self._function(self, *inputs))
+
+    def bind_array(self, array: Array) -> Array:
+        return array

@@ -1,12 +1,15 @@
 """What each piece of a worker's job costs, and a model that charges for its calls."""
 
 from collections import Counter
+from collections.abc import Sequence
 
 from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import Forecaster, LiveEncoding, Prediction
-from splitcast.model.site_model import EncodedBatch, TrainResult
+from splitcast.model.site_model import EncodedBatch, ReturnedGradient, TrainResult
 from splitcast.protocol.batch_schedule import get_cycle_count
+from splitcast.region.blocks import Partition
 from splitcast.region.manifest import Manifest, SiteEntry
 from splitcast.schema.arrays import Booleans, Floats
 from splitcast.simulation.digest_model import DigestForecaster, DigestModel
@@ -31,7 +34,9 @@ class CountedForecaster(DigestForecaster):
         super().__init__(site, digest)
         self._calls = calls
 
-    def encode_live(self, history: History, origin: int) -> LiveEncoding:
+    def encode_live(
+        self, history: SiteHistory | History, origin: int, block_limit: int | None = None
+    ) -> LiveEncoding:
         self._calls["encode"] += 1
         return super().encode_live(history, origin)
 
@@ -45,14 +50,18 @@ class CountedForecaster(DigestForecaster):
 class CountedModel(DigestModel):
     """Its serving weights change as often as the production model's."""
 
-    def __init__(self, manifest: Manifest, site_id: str, config: ModelConfig) -> None:
-        super().__init__(manifest, site_id, config)
+    def __init__(
+        self, manifest: Manifest, site_id: str, config: ModelConfig, partition: Partition = ()
+    ) -> None:
+        super().__init__(manifest, site_id, config, partition)
         self.calls: Counter[str] = Counter()
         self._average_interval = config.average_interval * get_cycle_count(manifest.parameters)
         self._update_count = self._digest % self._average_interval
         self._forecaster = None
 
-    def encode_batch(self, history: History, batch_step: int, origin: int) -> EncodedBatch:
+    def encode_batch(
+        self, history: SiteHistory | History, batch_step: int, origin: int
+    ) -> EncodedBatch:
         self.calls["encode"] += 1
         return super().encode_batch(history, batch_step, origin)
 
@@ -61,7 +70,7 @@ class CountedModel(DigestModel):
         batch: EncodedBatch,
         neighbor_embeddings: Floats,
         neighbor_mask: Booleans,
-        returned_gradients: list[tuple[EncodedBatch, Floats]],
+        returned_gradients: Sequence[ReturnedGradient],
     ) -> TrainResult:
         self.calls["update"] += 1
         self._update_count += 1

@@ -1,0 +1,144 @@
+"""The trained state of one quantity on one block: its terms, correlations and blend."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from splitcast.history.history import History
+from splitcast.model.batches import BlockBatch
+from splitcast.model.blend import Blend
+from splitcast.model.block_network import BlockNetwork
+from splitcast.model.block_schedule import BlockTurn
+from splitcast.model.compiler.executor import Workspace
+from splitcast.model.config import ModelConfig
+from splitcast.model.correlations import CorrelationMeter, build_pairs
+from splitcast.model.network import Pairs, Weights
+from splitcast.model.online_member import OnlineMember
+from splitcast.model.optimizer import Optimizer
+from splitcast.model.parameters import Tensors
+from splitcast.model.quantity_forecaster import QuantityForecaster
+from splitcast.model.saved_state import BlockState, SavedQuantity, get_block_prefix
+from splitcast.model.trainable import build_term_layout, create_initial_terms
+from splitcast.schema.array_updates import freeze_array
+from splitcast.schema.arrays import Booleans, Floats
+from splitcast.schema.quantities import Quantity
+
+# The correlations are a block's largest saved array. After the first changes of the serving
+# weights they move slowly, and are replaced only at one change in CORRELATION_PERIOD.
+EARLY_AVERAGE_COUNT, CORRELATION_PERIOD = 16, 4
+
+
+class SharedMember(NamedTuple):
+    """What the blocks of one quantity have in common."""
+
+    quantity: Quantity
+    quantity_index: int
+    frozen_weights: Weights
+    weights: Tensors  # of the online member: views of the shared optimizer's vector
+    gradients: Tensors
+    workspace: Workspace | None  # None if the blocks' passes are not compiled
+
+
+class BlockModel:
+    """`forecaster` and `state` are replaced, never changed, when the weights change."""
+
+    forecaster: QuantityForecaster
+    state: dict[str, Floats]
+
+    def __init__(self, block: BlockNetwork, shared: SharedMember, config: ModelConfig) -> None:
+        self.block, self._shared, self._config = block, shared, config
+        self._width = len(shared.weights["input"])
+        self._layout = build_term_layout(
+            self._width, len(block.layout.detector_ids), len(block.layout.slots)
+        )
+        self._initial = create_initial_terms(self._layout, block.layout)
+        self._optimizer = Optimizer(self._initial, [slice(None)], config)
+        self._gradient = np.zeros_like(self._initial)
+        self._names = [get_block_prefix(block.block_id) + name for name in BlockState._fields]
+        self._member: OnlineMember | None = None
+        self.blend = Blend()
+
+    def load_state(self, saved: SavedQuantity | None, serving_weights: Weights) -> None:
+        """`serving_weights` are the shared ones of the online member."""
+        self.blend = Blend()
+        sums = self.block.create_sums().astype(np.float16)
+        state = BlockState(self._initial, self._initial, sums, self.blend.state)
+        if saved:
+            state = saved.get_block_state(self.block, state, self._width)
+        self._optimizer.resume(state.weights, state.serving_weights, 0)
+        self.blend.state[:] = state.blend
+        self._correlations: CorrelationMeter | None = None  # until the block trains
+        self._replace_sums(state.correlation_sums)
+        self._replace_forecaster(serving_weights)
+
+    def backpropagate_labels(
+        self, batch: BlockBatch, embeddings: Floats, mask: Booleans, turn: BlockTurn
+    ) -> tuple[float, Floats]:
+        """Write the weights' gradients. Return the errors' sum, and the embeddings' gradients."""
+        shared = self._shared
+        if self._member is None:
+            self._member = OnlineMember(
+                shared.weights | self._layout.create_views(self._optimizer.weights),
+                shared.gradients | self._layout.create_views(self._gradient),
+                self._build_pairs(),
+                shared.quantity_index,
+                shared.workspace,
+            )
+        error_sum, gradients, slots = self._member.backpropagate_labels(
+            batch, embeddings, mask, turn.is_last_step
+        )
+        if turn.is_first_use:
+            if self._correlations is None:
+                self._correlations = CorrelationMeter(self._saved_sums.astype(np.float32))
+            self._correlations.add_rows(*batch.signals, slots)
+        return error_sum, gradients
+
+    def apply_gradient(self, rate_fraction: float) -> None:
+        self._optimizer.apply_gradient(self._gradient, [rate_fraction])
+        self._gradient.fill(0)
+        self.state = self.state | {self._names[0]: self._optimizer.saved_weights}
+
+    def end_window(self) -> None:
+        """Release the memory that only training needs."""
+        if self._correlations:
+            self._correlations.sum_rows()
+        if self._shared.workspace is None:
+            self._member = None
+
+    def update_serving_state(
+        self, history: History, update_count: int, serving_weights: Weights
+    ) -> None:
+        """`update_count` and `serving_weights` are those of the shared weights."""
+        self._optimizer.update_average(update_count)
+        self.blend.score_forecasts(history, self._shared.quantity)
+        count = update_count // self._config.average_interval
+        if self._correlations:
+            self._correlations.sum_rows()
+            if (
+                count < EARLY_AVERAGE_COUNT
+                or (count + self.block.block_id) % CORRELATION_PERIOD == 0
+            ):
+                self._replace_sums(self._correlations.sums)
+        self._replace_forecaster(serving_weights)
+
+    def _build_pairs(self) -> Pairs:
+        return build_pairs(self.block.closeness, self._saved_sums.astype(np.float32))
+
+    def _replace_sums(self, sums: Floats) -> None:
+        self._saved_sums = freeze_array(sums.astype(np.float16, copy=False))
+        if self._member:
+            self._member.reset_attention(self._build_pairs())
+
+    def _replace_forecaster(self, serving_weights: Weights) -> None:
+        optimizer, shared = self._optimizer, self._shared
+        online = {**serving_weights, **self._layout.create_views(optimizer.average)}
+        self.forecaster = QuantityForecaster(
+            self.block,
+            shared.quantity,
+            (shared.frozen_weights, online),
+            self._saved_sums,
+            self.blend.get_weights(),
+        )
+        blend = freeze_array(self.blend.state)
+        state = BlockState(optimizer.saved_weights, optimizer.average, self._saved_sums, blend)
+        self.state = dict(zip(self._names, state, strict=True))
