@@ -37,7 +37,8 @@ def test_stored_log_equals_the_log_in_memory(tmp_path, monkeypatch):
             first_index = generator.randint(log.commit_index + 1, log.last_index + 1)
             for index in range(first_index, first_index + generator.randint(1, 4)):
                 parts = (b"constant", b"", generator.randbytes(5000))
-                step = Step(index, b"forecast", parts) if generator.random() < 0.7 else None
+                forecast = generator.choice([b"forecast", (b"head", b"%d" % (index // 3)), ()])
+                step = Step(index, forecast, parts) if generator.random() < 0.7 else None
                 change = ConfigurationChange(
                     "", log.configuration.version, {f"key{index % 7}": b"%d" % index}
                 )

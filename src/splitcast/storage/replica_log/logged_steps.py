@@ -1,7 +1,7 @@
 """The steps in a replica's log store. Each is stored as its difference from the one written before.
 
-d NUMBER    one checkpoint, as `PartsCoder` encodes it; the first of a chain is whole
-t INDEX     an entry's step, with the numbers of its chain's start and of its checkpoint
+d NUMBER    one step's checkpoint and forecast, as `PartsCoder` encodes them; a chain starts whole
+t INDEX     an entry's step, with the numbers of its chain's start and of its `d` record
 
 Log format 1 had a record `s INDEX` with the digests of a step's parts, and each part in `p DIGEST`.
 """
@@ -17,7 +17,7 @@ from splitcast.replication.messages import Step
 from splitcast.storage.common.deltas import PartsCoder
 from splitcast.storage.replica_log.log_records import LogRecords, encode_key
 
-# A chain ends at this length, or when its differences are as large as its whole checkpoint. A start
+# A chain ends at this length, or when its differences are as large as its whole step. A start
 # decodes the chain, and the store holds up to two.
 MAX_CHAIN_LENGTH = 2400
 DELTA_PREFIX, STEP_PREFIX = b"d", b"t"
@@ -28,6 +28,7 @@ class _StoredStep(Struct, frozen=True, array_like=True):
     step: Step  # without its checkpoint
     first_number: int
     number: int
+    forecast_part_count: int = 0  # 0 if `step` has its forecast
 
 
 def read_steps(records: LogRecords) -> dict[int, Step]:
@@ -40,7 +41,10 @@ def read_steps(records: LogRecords) -> dict[int, Step]:
             coder, next_number = PartsCoder(), stored.first_number
         for number in range(next_number, stored.number + 1):
             encoded = records.read_required(encode_key(DELTA_PREFIX, number), tuple[bytes, ...])
-            steps[index] = replace(stored.step, checkpoint=coder.decode_parts(encoded))
+            parts = coder.decode_parts(encoded)
+        count = len(parts) - stored.forecast_part_count
+        forecast = parts[count:] or stored.step.forecast
+        steps[index] = replace(stored.step, forecast=forecast, checkpoint=parts[:count])
         next_number = stored.number + 1
     return steps
 
@@ -70,14 +74,17 @@ class StepWriter:
             del self._steps[index]
         for index, step in new_steps:
             number = self._next_number
+            forecast = step.forecast if isinstance(step.forecast, tuple) else ()
+            parts = step.checkpoint + forecast
             is_full = self._remaining_size <= 0 or number - self._first_number >= MAX_CHAIN_LENGTH
             if is_full or not self._numbers or self._numbers[0] > self._first_number:
                 self._coder, self._first_number = PartsCoder(), number
-                self._remaining_size = 2 * sum(map(len, step.checkpoint))
-            encoded = self._coder.encode_parts(step.checkpoint)
+                self._remaining_size = 2 * sum(map(len, parts))
+            encoded = self._coder.encode_parts(parts)
             self._remaining_size -= sum(map(len, encoded))
             records.put_record(encode_key(DELTA_PREFIX, number), encoded)
-            stored = _StoredStep(replace(step, checkpoint=()), self._first_number, number)
+            head = Step(step.number, () if forecast else step.forecast, ())
+            stored = _StoredStep(head, self._first_number, number, len(forecast))
             records.put_record(encode_key(STEP_PREFIX, index), stored)
             self._steps[index], self._next_number = stored, number + 1
             self._numbers.append(number)
