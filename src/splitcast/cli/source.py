@@ -1,9 +1,12 @@
 """The options that describe a source of readings, and `site source`, which saves them."""
 
 import re
+import time
 from collections.abc import Callable, Collection
+from contextlib import closing
 from functools import partial, reduce, wraps
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Any
 
 import click
@@ -12,11 +15,17 @@ from msgspec import inspect
 
 from splitcast.admin.document_editing import edit_site, read_site
 from splitcast.cli.options import EXISTING_FILE, directory_argument
+from splitcast.cli.pull import add_pull_options, apply_pull_options, preview_poll
 from splitcast.errors import InputError
+from splitcast.ingest.formats.mapped_format import check_mapping
 from splitcast.ingest.samples import source
+from splitcast.ingest.samples.detector_index import DetectorIndex
 from splitcast.ingest.samples.mapping import read_mapping
+from splitcast.ingest.samples.sample_set import ReadContext
 from splitcast.ingest.samples.source import Source, SourceDescription
-from splitcast.settings.site_configuration import read_settings
+from splitcast.settings.site_configuration import load_site_configuration, read_settings
+from splitcast.storage.common.environment import has_store
+from splitcast.storage.readings.store import ReadingStore
 
 PARAMETER_PREFIX = "source_field_"
 
@@ -98,34 +107,76 @@ def pop_description(options: dict[str, Any], site_directory: Path | None = None)
 @click.command()
 @directory_argument
 @click.argument("name", required=False)
-@click.option("--delete", is_flag=True, help="Delete the description NAME.")
+@click.option("--delete", is_flag=True, help="Delete the source NAME. Its readings stay.")
+@click.option("--dry-run", is_flag=True, help="Poll once, print the readings, and save nothing.")
+@add_pull_options
 @add_source_options()
-def save_source(directory: Path, name: str | None, delete: bool, **options: Any) -> None:
+def save_source(
+    directory: Path, name: str | None, delete: bool, dry_run: bool, **options: Any
+) -> None:
     """Save the options that describe a feed as NAME, or print those that are saved.
 
-    Use it with `site import --source NAME` or POST /v1/readings?source=NAME; a running site needs
-    no restart. Saving replaces all options of NAME; add `--source NAME` to change only some.
+    With --url, --directory or --mqtt, the running site pulls the feed. Otherwise use it with `site
+    import --source NAME` or POST /v1/readings?source=NAME. A running site needs no restart. Saving
+    replaces all options of NAME; add `--source NAME` to change only some.
     """
     read_settings(directory)  # fails unless it is a site directory
-    description = read_site(directory, lambda files: pop_description(options.copy(), files))
+    description = read_site(directory, partial(_build_source, options))
     is_given = description != Source()
+    if delete and dry_run:
+        raise click.UsageError("--delete and --dry-run are mutually exclusive")
     if name is None:
-        if is_given or delete:
+        if is_given or delete or dry_run:
             raise click.UsageError("pass the NAME of the description")
         names = read_site(directory, source.read_saved_descriptions)
         click.echo("\n".join(names) or "No description is saved.")
     elif delete:
         edit_site(directory, partial(_delete_description, name))
     else:
-        if is_given:
-            description = edit_site(directory, partial(_save_description, name, options))
-        else:
+        if not is_given:
             description = read_site(directory, lambda files: source.find_description(files, name))
-        click.echo(msgspec.toml.encode(description), nl=False)
+        elif not dry_run:
+            description = edit_site(directory, partial(_save_description, name, options))
+        if dry_run:
+            _run_dry_poll(directory, name, description)
+        else:
+            click.echo(msgspec.toml.encode(description), nl=False)
+
+
+def _build_source(options: dict[str, Any], directory: Path) -> Source:
+    description = apply_pull_options(pop_description(options.copy(), directory), options)
+    mapping, pull = description.mapping, description.pull
+    if mapping:
+        check_mapping(mapping, ReadContext(description, "UTC", DetectorIndex(), time.time(), {}))
+    if pull and pull.table_url and mapping:
+        raise InputError("--table-url and --mapping are mutually exclusive")
+    placeholders = pull.list_placeholders() if pull else set()
+    if placeholders & {"page", "offset"} and not mapping:
+        raise InputError("{{page}} and {{offset}} need --mapping, which finds an empty page")
+    if "page_token" in placeholders and not (mapping and mapping.next_page):
+        raise InputError("{{page_token}} needs a mapping with next_page")
+    return description
+
+
+def _run_dry_poll(directory: Path, name: str, description: Source) -> None:
+    if not description.pull:
+        raise InputError(
+            "--dry-run needs --url, --directory or --mqtt; for a file, see `site import`"
+        )
+    configuration = load_site_configuration(directory)
+    interval_s, state_directory = (
+        configuration.manifest.parameters.interval_s,
+        configuration.state_directory,
+    )
+    with TemporaryDirectory() as empty_directory:  # stands in before the site's first start
+        if not has_store(state_directory / "readings"):
+            state_directory = Path(empty_directory)
+        with closing(ReadingStore(state_directory, interval_s, allows_read_only=True)) as store:
+            preview_poll(configuration, store, name, description)
 
 
 def _save_description(name: str, options: dict[str, Any], directory: Path) -> Source:
-    description = pop_description(options.copy(), directory)
+    description = _build_source(options, directory)
     source.save_description(directory, name, description)
     return description
 

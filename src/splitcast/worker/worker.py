@@ -19,6 +19,7 @@ from splitcast.schema.problems import Problem
 from splitcast.schema.status import SiteStatus
 from splitcast.settings.replica_settings import read_replica_settings
 from splitcast.settings.site_configuration import SETTINGS_FILE, SiteConfiguration, read_settings
+from splitcast.sources.messages import StoreSubmission
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.storage.readings.store_format import convert_format
 from splitcast.storage.steps.checkpoints import CheckpointStore
@@ -29,6 +30,7 @@ from splitcast.worker.maintenance import Maintenance, request_maintenance
 from splitcast.worker.monitors.site_monitor import SiteMonitor
 from splitcast.worker.publisher import RecordPublisher
 from splitcast.worker.runtime import SiteRuntime, TrainingEndedError
+from splitcast.worker.source_supervisor import SourceHost, SourceSupervisor
 from splitcast.worker.step_role import StartReplica, WorkerParts
 from splitcast.worker.worker_backend import WorkerBackend
 
@@ -63,6 +65,15 @@ class Worker(WorkerInterface):
         self._runtime = SiteRuntime(configuration, checkpoints, self._readings, listener)
         self._backend = WorkerBackend(configuration, channel, self._runtime, self._readings)
         self._monitor = SiteMonitor(self._runtime, checkpoints, self._readings)
+        self._sources = SourceSupervisor(
+            SourceHost(
+                self._backend.reading_service,
+                lambda: self._backend.configuration,
+                lambda: self._backend.role is None or self._backend.role.epoch > 0,
+                self._store_pull,
+                lambda: self._publisher.expire_status(),
+            )
+        )
         self._failures: dict[str, Problem] = {}  # by code
         self._publisher = RecordPublisher(publication_record, self._runtime, self._build_status)
         self.recorder = self._runtime.recorder
@@ -127,7 +138,24 @@ class Worker(WorkerInterface):
 
     def maintain_readings(self) -> None:
         maintenance = Maintenance(self._backend, self._runtime, self._readings, self._monitor)
-        maintenance.run_passes(self._failures, self._publisher.expire_status)
+        maintenance.run_passes(self._failures, self._finish_maintenance)
+
+    def _finish_maintenance(self) -> None:
+        self._sources.start_sources()
+        self._publisher.expire_status()
+
+    def _store_pull(self, source: str, message: StoreSubmission) -> None:
+        backend = self._backend
+        if backend.role is None:
+            self._fence.wait_for_neighbors()
+        aliases = backend.post_configuration.detector_aliases
+        with backend.switch_interval.shorten_for_job():
+            backend.reading_service.store_pull(
+                message.submission, source, message.source_time, aliases
+            )
+        # No reply follows, which would carry the observer's attached notifications.
+        latest_reading = backend.get_history().latest_timestamp
+        self._channel.send_notification(ServerInterface.report_latest_reading, latest_reading)
 
     def _publish_forecast(self) -> None:
         publication = self._publisher.publish_state()
@@ -142,6 +170,7 @@ class Worker(WorkerInterface):
         self._monitor.extend_status(status)
         self._backend.screening.extend_status(status)
         status.add_problems([*self._failures.values(), *self.recorder.list_problems()])
+        status.add_problems(self._sources.list_problems())
         return status
 
     def _follow_configuration(self) -> None:

@@ -5,7 +5,7 @@ These settings are shared with every replica, so they name the files of secrets 
 
 import re
 from typing import Annotated
-from urllib.parse import urlsplit
+from urllib.parse import parse_qsl, urlsplit
 
 from msgspec import Meta, Struct
 
@@ -13,7 +13,7 @@ PLACEHOLDER_PATTERN = re.compile(r"\{\{(\w+)(?::([^{}]+))?\}\}")  # {{NAME}} or 
 TIME_PLACEHOLDERS = ("since", "now")
 PAGE_PLACEHOLDERS = ("page", "offset", "page_token")
 HEADER_PATTERN = re.compile(r"([\w!#$%&'*+.^`|~-]+):[ \t]*([ -~]*)", re.ASCII)
-CREDENTIAL_HEADERS = ("authorization", "proxy-authorization", "cookie")
+SECRET_NAME_PATTERN = re.compile(r".*(key|token|secret|password|authorization|cookie)", re.I)
 SECRET_REMEDY = "save it in a file, pass --secret NAME=FILE, and write {{NAME}} in its place"
 
 Seconds = Annotated[float, Meta(gt=0, le=30 * 86_400)]
@@ -57,11 +57,15 @@ class PullSettings(
         _check_url("--mqtt", self.mqtt, ("mqtt", "mqtts"))
         if self.mqtt and not self.get_topic():
             raise ValueError("--mqtt needs a topic, as in mqtt://HOST:1883/traffic/#")
+        queries = (urlsplit(url or "").query for url in (self.url, self.table_url))
+        fields = [field for query in queries for field in parse_qsl(query)]
         for header in self.headers:
             if not (match := HEADER_PATTERN.fullmatch(header)):
                 raise ValueError("--header must have the form 'Name: value', in ASCII")
-            if match[1].lower() in CREDENTIAL_HEADERS and "{{" not in match[2]:
-                raise ValueError(f"the header {match[1]} contains a secret; {SECRET_REMEDY}")
+            fields.append((match[1], match[2]))
+        for name, value in fields:
+            if SECRET_NAME_PATTERN.fullmatch(name) and "{{" not in value:
+                raise ValueError(f"the value of {name!r:.80} may be a secret; {SECRET_REMEDY}")
         reserved = {*TIME_PLACEHOLDERS, *PAGE_PLACEHOLDERS}
         if names := reserved & self.secrets.keys():
             raise ValueError(f"--secret cannot use the reserved name {min(names)}")

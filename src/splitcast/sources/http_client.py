@@ -1,0 +1,171 @@
+"""Downloads one document, and follows redirects without passing a credential to another origin."""
+
+import math
+import ssl
+import tempfile
+import time
+from collections.abc import AsyncIterator, Mapping
+from contextlib import ExitStack, aclosing, asynccontextmanager, suppress
+from email.utils import parsedate_to_datetime
+from http import HTTPStatus
+from typing import IO, NamedTuple
+
+import httpx
+
+from splitcast.sources.credentials import Credentials
+from splitcast.sources.documents import DocumentReader
+from splitcast.sources.polls import SourceError
+
+MAX_REDIRECT_COUNT = 10
+MAX_MEMORY_BYTES = 1 << 18  # of a page; a larger one is buffered in TMPDIR
+MAX_RETRY_AFTER_S = 86_400
+PUBLIC_HEADERS = {"Accept-Encoding": "gzip", "User-Agent": "splitcast"}
+VALIDATOR_HEADERS = {"ETag": "If-None-Match", "Last-Modified": "If-Modified-Since"}
+BODY_PRESERVING_STATUSES = (307, 308)
+
+
+class Download(NamedTuple):
+    content: IO[bytes]  # decompressed
+    size: int
+    response: httpx.Response
+
+    def get_validators(self) -> dict[str, str]:
+        """Return the headers of a conditional request for the same document."""
+        headers = self.response.headers
+        # Last-Modified cannot show a second change within the second of the reply.
+        is_recent = headers.get("Last-Modified") == headers.get("Date")
+        return {
+            condition: headers[name]
+            for name, condition in VALIDATOR_HEADERS.items()
+            if name in headers and headers[name].isascii() and (name == "ETag" or not is_recent)
+        }
+
+
+class HttpClient:
+    """The requests of one poll. Only those to the origin of `home_url` have `headers`.
+
+    An origin is a scheme, a host and a port. The downloads stay open until `files` is closed.
+    """
+
+    def __init__(
+        self,
+        home_url: httpx.URL,
+        headers: Mapping[str, str],
+        credentials: Credentials,
+        reader: DocumentReader,
+        files: ExitStack,
+    ) -> None:
+        self._home_url, self._credentials, self._reader = home_url, credentials, reader
+        self._files, self._headers = files, httpx.Headers(PUBLIC_HEADERS)
+        self._headers.update(httpx.Headers(headers, encoding="utf-8"))
+        self._clients: dict[bool, httpx.AsyncClient] = {}  # by whether they have the credentials
+
+    async def aclose(self) -> None:
+        for client in self._clients.values():
+            await client.aclose()
+
+    async def download_document(
+        self, url: httpx.URL, body: bytes | None, validators: Mapping[str, str], name: str
+    ) -> Download | None:
+        """Return None if the document still matches `validators`. With `body`, it is a POST."""
+        for _ in range(MAX_REDIRECT_COUNT):
+            async with self._open_response(url, body, validators, name) as response:
+                status = response.status_code
+                if status == HTTPStatus.NO_CONTENT or (
+                    status == HTTPStatus.NOT_MODIFIED and validators
+                ):
+                    return None
+                if status == HTTPStatus.OK:
+                    return await self._read_response(response, name)
+                if not response.has_redirect_location:
+                    raise _build_status_error(response, name)
+                body = body if status in BODY_PRESERVING_STATUSES else None
+                url = self.resolve_link(url, response.headers["Location"], body)
+        raise SourceError("source_refused", f"{name} has over {MAX_REDIRECT_COUNT} redirects")
+
+    def resolve_link(self, base_url: httpx.URL, link: str, body: bytes | None) -> httpx.URL:
+        """Return the URL of a redirect or a next page, unless that would disclose a secret."""
+        try:
+            url = base_url.join(link)
+        except (httpx.InvalidURL, ValueError):
+            raise SourceError("source_malformed", "it links to an invalid URL") from None
+        if base_url.scheme == "https" and url.scheme != "https":
+            raise SourceError("source_refused", "it links from HTTPS to another scheme")
+        text = str(url) + (body or b"").decode()
+        if not self._is_home(url) and self._credentials.contains_secret(text):
+            raise SourceError(
+                "source_refused", "it links to another host or port, which would get a secret"
+            )
+        return url
+
+    def _is_home(self, url: httpx.URL) -> bool:
+        home = self._home_url
+        is_upgrade = (url.scheme, url.port, home.port) == ("https", None, None)
+        return url.host == home.host and (
+            is_upgrade or (url.scheme, url.port) == (home.scheme, home.port)
+        )
+
+    def _get_client(self, url: httpx.URL) -> httpx.AsyncClient:
+        if (is_home := self._is_home(url)) not in self._clients:
+            self._clients[is_home] = httpx.AsyncClient(
+                headers=self._headers if is_home else PUBLIC_HEADERS,
+                verify=self._credentials.create_tls_context(has_certificate=is_home),
+                timeout=None,  # the caller limits the whole poll
+            )
+        return self._clients[is_home]
+
+    @asynccontextmanager
+    async def _open_response(
+        self, url: httpx.URL, body: bytes | None, headers: Mapping[str, str], name: str
+    ) -> AsyncIterator[httpx.Response]:
+        """The text of most of httpx's errors may quote a header or the reply, so it is dropped."""
+        client, response = self._get_client(url), None
+        try:
+            method = "GET" if body is None else "POST"
+            request = client.build_request(method, url, content=body, headers=headers)
+            async with aclosing(response := await client.send(request, stream=True)):
+                yield response
+        except (httpx.ConnectError, ssl.SSLError) as error:
+            message = f"cannot connect to {url.host!r:.100}: {error or 'the connection was closed'}"
+            raise SourceError(
+                "source_unreachable", self._credentials.redact_text(message)
+            ) from None
+        except (httpx.HTTPError, httpx.InvalidURL) as error:
+            if response is None:
+                message = f"{name} is absent or is not HTTP ({type(error).__name__})"
+                raise SourceError("source_unreachable", message) from None
+            raise SourceError("source_truncated", f"{name} ended before its end") from None
+
+    async def _read_response(self, response: httpx.Response, name: str) -> Download:
+        file = self._files.enter_context(tempfile.SpooledTemporaryFile(MAX_MEMORY_BYTES))  # noqa: SIM115
+        headers, last_content = response.headers, b""
+        if (length := headers.get("Content-Length", "")).isdecimal():
+            self._reader.check_size(int(length), name)
+        async for content in response.aiter_raw():
+            file.write(last_content := content)
+            self._reader.check_size(file.tell(), name)
+        document, size = self._reader.open_document(file, name)
+        # Without framing, a table that was cut within a number would look complete.
+        is_framed = length or "Transfer-Encoding" in headers or document is not file
+        if not (is_framed or last_content.endswith((b"\n", b"\r")) or _is_self_delimiting(file)):
+            raise SourceError("source_truncated", f"{name} has no length, and ends within a line")
+        return Download(document, size, response)
+
+
+def _is_self_delimiting(file: IO[bytes]) -> bool:
+    """Return whether the document is XML, JSON or a ZIP archive, whose parser notices its end."""
+    head = file.read(64).lstrip(b"\xef\xbb\xbf \t\r\n")
+    file.seek(0)
+    return head.startswith((b"<", b"{", b"[", b"PK"))
+
+
+def _build_status_error(response: httpx.Response, name: str) -> SourceError:
+    status, text = response.status_code, response.headers.get("Retry-After", "").strip()
+    is_temporary = response.is_server_error
+    message = f"{name} has the HTTP status {status} {httpx.codes.get_reason_phrase(status)}"
+    error = SourceError("source_unreachable" if is_temporary else "source_refused", message.strip())
+    with suppress(ValueError, OverflowError):
+        is_number = text.isdecimal()
+        delay_s = int(text) if is_number else parsedate_to_datetime(text).timestamp() - time.time()
+        error.retry_after_s = math.ceil(min(max(delay_s, 0), MAX_RETRY_AFTER_S))
+    return error

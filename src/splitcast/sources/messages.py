@@ -1,0 +1,35 @@
+"""The pickled messages between a worker and a source's process. The worker replies to each."""
+
+from typing import NamedTuple
+
+from splitcast.ingest.samples.source import Source
+from splitcast.ingest.service import Submission
+from splitcast.schema.problems import Problem
+from splitcast.settings.site_configuration import SiteConfiguration
+
+PROCESS_MODULE = "splitcast.sources.process"  # the worker must not import its libraries
+
+
+class SourceTask(NamedTuple):
+    """The worker's first message."""
+
+    name: str
+    source: Source
+    configuration: SiteConfiguration
+
+
+class StoreSubmission(NamedTuple):
+    """The reply is True once the readings are durable, and False if storing them failed."""
+
+    submission: Submission
+    source_time: int
+
+
+class FindPosition(NamedTuple):
+    """The reply is the source's SourcePosition."""
+
+
+class ReportProblems(NamedTuple):
+    """Replaces the problems of the source."""
+
+    problems: list[Problem]

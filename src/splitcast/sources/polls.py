@@ -1,0 +1,90 @@
+"""The result of one poll, and the problems that it shows."""
+
+from collections import Counter
+from collections.abc import Callable, Generator
+from dataclasses import dataclass, field
+from typing import Literal
+
+from splitcast.errors import SplitcastError
+from splitcast.ingest.samples.report import ParsedReadings
+from splitcast.schema.problems import Problem
+from splitcast.storage.readings.pulled import SourcePosition
+
+ORDINARY_CAUSES = {"unknown_detector", "missing"}  # other operators' detectors, and dead ones
+DRY_RUN_REMEDY = "`splitcast site source SITE_DIR NAME --dry-run` shows the details"
+
+ErrorCode = Literal[
+    "source_unreachable",
+    "source_refused",
+    "source_timeout",
+    "source_truncated",
+    "source_too_large",
+    "source_malformed",
+    "source_failed",
+]
+FindPosition = Callable[[], SourcePosition]
+
+REMEDIES: dict[str, str] = {
+    "source_unreachable": "check the address, the network and --ca-file; the site keeps trying",
+    "source_refused": "check the address and the credentials, or raise --every",
+    "source_timeout": "raise --timeout if the source is always this slow; the site keeps trying",
+    "source_truncated": "if it persists, tell the publisher; the site keeps trying",
+    "source_too_large": "request fewer records, or raise --max-megabytes",
+}
+
+
+class SourceError(SplitcastError):
+    """`detail` may quote the document, so only a dry run prints it."""
+
+    def __init__(self, code: ErrorCode, message: str, detail: str = "") -> None:
+        super().__init__(message)
+        self.code, self.detail = code, detail
+        self.retry_after_s = 0.0  # as the source requests
+
+
+@dataclass
+class Poll:
+    """Without `results`, the source has nothing new."""
+
+    results: list[ParsedReadings] = field(default_factory=list)
+    source_time: int = 0  # Unix nanoseconds at which the source had these readings
+    errors: list[SourceError] = field(default_factory=list)  # all that are current
+    is_whole_feed: bool = False  # a file or a message may concern only other operators
+    has_backlog: bool = False  # the next poll follows at once
+
+
+Polls = Generator[Poll, None, None]
+
+
+class ProblemTracker:
+    """Derives the current problems of the source `name` from its polls."""
+
+    def __init__(self, name: str) -> None:
+        self._name = name
+        self._row_problems: list[Problem] = []
+        self._has_matched = False
+
+    def observe_poll(self, poll: Poll) -> list[Problem]:
+        if poll.results:
+            self._row_problems = self._find_row_problems(poll)
+        messages: dict[str, str] = {error.code: str(error) for error in poll.errors}
+        return [*map(self._create_problem, messages, messages.values()), *self._row_problems]
+
+    def _find_row_problems(self, poll: Poll) -> list[Problem]:
+        counts = sum((Counter(result.rejection_counts) for result in poll.results), Counter[str]())
+        is_accepted = any(result.accepted_count for result in poll.results)
+        is_matched = is_accepted or bool(counts.keys() - {"unknown_detector"})
+        self._has_matched = is_matched or (self._has_matched and not poll.is_whole_feed)
+        if not self._has_matched:
+            message = f"none of its {counts.total():,} records is of a detector of this site"
+            return [self._create_problem("source_unmatched", message)]
+        if not (causes := sorted(counts.keys() - ORDINARY_CAUSES)):
+            return []
+        message = "rows were rejected: " + ", ".join(f"{counts[x]:,} as {x}" for x in causes)
+        is_serious = not is_accepted or any(item.list_required_options() for item in poll.results)
+        return [self._create_problem("source_rows_rejected", message, is_serious)]
+
+    def _create_problem(self, code: str, message: str, is_serious: bool = True) -> Problem:
+        remedy = REMEDIES.get(code, DRY_RUN_REMEDY.replace("NAME", self._name))
+        severity: Literal["warning", "info"] = "warning" if is_serious else "info"
+        return Problem(code, severity, f"source {self._name}: {message}", remedy, self._name)

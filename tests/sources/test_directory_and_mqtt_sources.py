@@ -1,0 +1,81 @@
+"""Files and messages are stored once, in their order, whatever is repeated after a restart."""
+
+import gzip
+import os
+
+from splitcast.storage.readings.changes import plan_post
+from tests.support import datex
+from tests.support.cluster import wait_until
+from tests.support.feed_servers import needs_mosquitto, run_broker
+from tests.support.readings import START, create_block
+
+
+def format_csv(flow, minute=0):
+    return f"timestamp,detector_id,flow\n{START + 60 * minute},a,{flow}\n"
+
+
+def read_all_files(site):
+    """Return the last poll of the next scans."""
+    for _ in range(2):
+        while (poll := site.run_poll()).has_backlog:
+            pass
+    return poll
+
+
+def test_restart_does_not_replay_older_files_over_a_correction(site, tmp_path):
+    (directory := tmp_path / "in").mkdir()
+    for name, flow, age_s in (("z.csv", 10, 2), ("a.csv", 11, 1), ("b.csv", 12, 1)):
+        (directory / name).write_text(format_csv(flow))
+        os.utime(directory / name, (START - age_s, START - age_s))
+    (directory / "c.csv.part").write_text(format_csv(13))
+    site.start_source(directory=str(directory))
+    read_all_files(site)
+    assert site.get_flows() == {(0, "a"): 12}
+    site.store.apply_operation(plan_post(create_block([0], flow=50)))
+    (directory / "old.csv.gz").write_bytes(gzip.compress(format_csv(5, minute=1).encode()))
+    os.utime(directory / "old.csv.gz", (0, 0))
+    site.start_source(directory=str(directory))
+    read_all_files(site)
+    assert site.get_flows() == {(0, "a"): 50, (1, "a"): 5}
+
+
+def test_unreadable_file_is_a_problem_until_it_is_replaced(site, tmp_path):
+    (directory := tmp_path / "in").mkdir()
+    (directory / "bad.json").write_text('{"readings": [')
+    (directory / "good.csv").write_text(format_csv(1))
+    site.start_source(directory=str(directory))
+    assert [str(error) for error in read_all_files(site).errors] == ["bad.json is not readable"]
+    (directory / "bad.json").write_text(format_csv(2, minute=1))
+    assert not read_all_files(site).errors
+    assert site.get_flows() == {(0, "a"): 1, (1, "a"): 2}
+
+
+def test_site_table_in_the_directory_applies_to_older_files(site, tmp_path):
+    (directory := tmp_path / "in").mkdir()
+    values = [datex.Value("Flow", 600)]
+    (directory / "data.xml").write_text(datex.format_measured_data(2, values))
+    (directory / "table.xml").write_text(datex.format_site_table(2, values))
+    site.start_source(directory=str(directory))
+    assert not read_all_files(site).errors
+    assert site.get_flows() == {(0, "a"): 10}
+
+
+@needs_mosquitto
+def test_broker_keeps_the_messages_that_were_not_stored(site, tmp_path):
+    (tmp_path / "password").write_text("correct horse")
+    with run_broker(tmp_path, "correct horse") as broker:
+        site.start_source(mqtt=broker.url)
+        assert [error.code for error in site.run_poll().errors] == ["source_refused"]
+        settings = {"mqtt": broker.url, "username": "site", "password_file": f"{tmp_path}/password"}
+        site.start_source(**settings)
+        assert not site.run_poll().errors
+        broker.publish_messages(format_csv(0))
+        wait_until(lambda: site.run_poll(is_stored=False).results)
+        site.start_source(**settings)  # it connects at the next poll
+        payloads = [format_csv(minute, minute) for minute in range(1, 50)]
+        broker.publish_messages("<broken", *payloads, format_csv(99, 49))
+        expected = {(minute, "a"): minute for minute in range(49)} | {(49, "a"): 99}
+        poll = wait_until(
+            lambda: (poll := site.run_poll()) and site.get_flows() == expected and poll
+        )
+        assert [error.code for error in poll.errors] == ["source_malformed"]

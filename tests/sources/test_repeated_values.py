@@ -1,0 +1,136 @@
+"""A value that a source repeats replaces no correction, deletion or undo. A changed one does."""
+
+import random
+from contextlib import closing
+
+import pytest
+
+from splitcast.ingest.samples.posted_rows import PostedRows
+from splitcast.ingest.service import ReadingService, Submission
+from splitcast.schema.readings import ReadingParts
+from splitcast.storage.backup.restoration import Restoration
+from splitcast.storage.backup.salvage import salvage_store
+from splitcast.storage.readings.changes import ChangePlanner, plan_post, run_operations
+from splitcast.storage.readings.operations import (
+    ExpireReadings,
+    decode_operation,
+    encode_operation,
+)
+from splitcast.storage.readings.posts import plan_pull
+from splitcast.storage.readings.store import ReadingStore
+from tests.support.readings import START, create_block, create_flows, get_cells
+
+
+def pull_block(store, block, period_s=0, source="feed", aliases=None):
+    submission = Submission([ReadingParts(period_s, block)], PostedRows(), (), 0, {}, [], [], False)
+    service = ReadingService(store, store.apply_operation, None)
+    return service.store_pull(submission, source, 1, aliases or {})
+
+
+def delete_minute(store, minute, detector_id):
+    span = START + 60 * minute, START + 60 * minute + 60
+    operations = ChangePlanner(store, 2).plan_deletion(*span, (detector_id,))
+    run_operations(store.apply_operation, operations)
+
+
+def get_flows(store):
+    return get_cells(*store.read_blocks())
+
+
+@pytest.fixture
+def store(tmp_path):
+    with closing(ReadingStore(tmp_path / "state", 60)) as store:
+        yield store
+
+
+@pytest.mark.parametrize("recovery", ["restart", "restore", "salvage"])
+@pytest.mark.parametrize("seed", range(4))
+def test_store_follows_only_the_changes_of_a_source(tmp_path, seed, recovery):
+    generator, published, pulled, expected = random.Random(seed), {}, {}, {}
+    directory = tmp_path / "0"
+    store = ReadingStore(directory, 60)
+    for step in range(1, 121):
+        cell = generator.choice([0, 1, 40]), generator.choice("ab")
+        action, flow = generator.choice("ppprrcdu"), generator.randrange(4)
+        if action in "ru":
+            published[cell] = flow
+        if action == "c":
+            store.apply_operation(plan_post(create_block([cell[0]], cell[1], flow=10 + flow)))
+            expected[cell] = 10 + flow
+        elif action == "d":
+            delete_minute(store, *cell)
+            expected.pop(cell, None)
+        elif action in "pu" and published:
+            block = create_flows({(START + 60 * x, y): n for (x, y), n in published.items()})
+            changed = {key: n for key, n in published.items() if pulled.get(key) != n}
+            commit_id = store.environment.get_commit_id()
+            if step % 2:  # as a replica applies it, without the worker's selection
+                (operation,) = plan_pull([ReadingParts(0, block)], "feed", 1)
+                result = store.apply_operation(decode_operation(encode_operation(operation)))
+            else:
+                result = pull_block(store, block)
+                assert changed or store.environment.get_commit_id() == commit_id
+            pulled |= changed
+            if action == "u" and len(changed) == 1 and result.overwritten:
+                planner = ChangePlanner(store, 2)
+                change = planner.find_change(result.change_id)
+                assert change.description == "source feed"
+                run_operations(store.apply_operation, planner.plan_reversal(change, True))
+            else:
+                expected |= changed
+        if step % 30 == 0:
+            store, directory = recover_store(store, directory, tmp_path / str(step), recovery)
+        assert get_flows(store) == expected
+    store.verify_content()
+    store.close()
+
+
+def recover_store(store, directory, new_directory, recovery):
+    if recovery == "restart":
+        store.close()
+        return ReadingStore(directory, 60), directory
+    target = ReadingStore(new_directory, 60)
+    with closing(store):
+        if recovery == "restore":
+            Restoration(target, store, {}, 0).fill_gaps(target.apply_operation, "restore")
+        else:
+            salvage_store(directory / "readings", target, store, {})
+    return target, new_directory
+
+
+def test_repeated_parts_do_not_replace_the_correction_of_their_sum(store):
+    for offsets in ([0], [30], [0, 30]):
+        pull_block(store, create_flows({(START + x, "a"): 4 for x in offsets}), 30)
+    assert get_flows(store) == {(0, "a"): 8}
+    store.apply_operation(plan_post(create_block([0], flow=20)))
+    pull_block(store, create_flows({(START + x, "a"): 4 for x in (0, 30)}), 30)
+    assert get_flows(store) == {(0, "a"): 20}
+
+
+def test_revised_speed_leaves_a_corrected_flow(store):
+    pull_block(store, create_block([0], flow=4, speed=80))
+    store.apply_operation(plan_post(create_block([0], flow=20)))
+    pull_block(store, create_block([0], flow=4, speed=81))
+    assert get_flows(store) == {(0, "a"): 20}
+    assert get_cells(*store.read_blocks(), quantity="speed") == {(0, "a"): 81}
+
+
+def test_two_sources_do_not_alternate(store):
+    for _ in range(2):
+        for source, flow in (("first", 1), ("second", 2)):
+            pull_block(store, create_block([0], flow=flow), source=source)
+    assert len(store.list_changes()) == 1
+
+
+def test_value_under_a_former_id_is_not_new(store):
+    pull_block(store, create_block([0], flow=4))
+    renamed = create_block([0], ["north/a"], flow=4)
+    assert not pull_block(store, renamed, aliases={"a": "north/a"}).added
+
+
+def test_pulled_values_expire_with_their_readings(store, monkeypatch):
+    monkeypatch.setattr("time.time", lambda: START + 60)
+    pull_block(store, create_block([0], flow=4))
+    store.apply_operation(ExpireReadings(time=START, start=0, end=START + 86_400))
+    with store.open_records() as records:
+        assert not records.list_pulled_keys()
