@@ -2,6 +2,7 @@
 
 import json
 import re
+from datetime import datetime
 from pathlib import Path
 
 import msgspec
@@ -118,6 +119,44 @@ def test_detector_change(cluster, sites, tmp_path):
     publish_card(cluster, site)
     wait_until(lambda: list(cluster.get_forecast(site.site_id)["forecasts"]) == detector_ids)
     assert run_site_command("export", site).splitlines() == history.splitlines()
+
+
+def test_own_detectors_change_without_a_manifest_and_without_interrupting_the_edge(
+    cluster, sites, tmp_path
+):
+    site, neighbor = sites
+    before = cluster.get_forecast(site.site_id)
+    *kept_ids, retired_id = before["forecasts"]
+    (tmp_path / "detectors.csv").write_text("\n".join(["detector_id", *kept_ids, "local"]))
+    run_site_command("update", site, "--detectors", tmp_path / "detectors.csv")
+    wait_until(
+        lambda: list(cluster.get_forecast(site.site_id)["forecasts"]) == [*kept_ids, "local"]
+    )
+
+    latest_time = int(datetime.fromisoformat(before["latest_reading"]).timestamp())
+    readings = [
+        {
+            "timestamp": latest_time - age * before["interval_s"],
+            "detector_id": key,
+            "flow": 17 + age,
+        }
+        for age in range(6)
+        for key in ("local", retired_id)
+    ]
+    reply = send_request(
+        site, "/v1/readings", {"readings": readings}, token=site.write_token
+    ).json()
+    assert reply["accepted"] == 6
+    wait_until(lambda: None not in cluster.get_forecast(site.site_id)["forecasts"]["local"])
+    for member in sites:
+        wait_for_increase(cluster, member.site_id, "gradients_applied", 2)
+        assert wait_until_mode(member, "joint")
+    assert diagnose_neighbor(neighbor) == diagnose_neighbor(site) == "fresh"
+    run_site_command("join", site, cluster.directory / "region.toml")  # which lacks the change
+    assert (
+        "local"
+        in load_site_configuration(Path(site.directory)).manifest.sites[site.site_id].detectors
+    )
 
 
 def test_doctor_names_a_manifest_mismatch(cluster, sites):

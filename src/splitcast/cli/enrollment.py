@@ -37,6 +37,7 @@ from splitcast.region.fingerprints import compute_fingerprint
 from splitcast.region.manifest import DEFAULT_RELAY_PORT, Manifest
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
 from splitcast.region.membership import CARD_FILE, SiteCard, read_card
+from splitcast.region.own_detectors import list_foreign_detectors
 from splitcast.region.topology_files import read_detectors
 from splitcast.settings.approval import (
     Recipient,
@@ -209,7 +210,10 @@ def _create_site(directory: Path, site_id: str, options: dict[str, Any]) -> None
     help="Whether neighbors cannot connect to this site.",
 )
 def update_site(directory: Path, detectors: Path | None, qualify_ids: bool, **address: Any) -> None:
-    """Change the detectors or the address on the site's card."""
+    """Change the detectors or the address on the site's card.
+
+    The site uses the new detectors at once. Its neighbors learn of them from the next manifest.
+    """
     changes = {name: value for name, value in address.items() if value not in (None, ())}
     if (
         changes.keys() & {"host", "peer_port"} and read_replica_settings(directory) is None
@@ -237,14 +241,22 @@ def update_site(directory: Path, detectors: Path | None, qualify_ids: bool, **ad
             "`splitcast site rotate-api-certificate`, and give them the new certificate."
         )
 
-    def update_files(files: Path) -> SiteCard:
+    def update_files(files: Path) -> tuple[SiteCard, list[str]]:
         update_card(files, **changes)
         if detectors:
             write_detector_details(files, details, changes["detectors"])
-        return read_card(files / CARD_FILE)
+        card, path = read_card(files / CARD_FILE), files / MANIFEST_FILE
+        is_checked = card.detectors != previous_card.detectors and path.exists()
+        return card, list_foreign_detectors(read_manifest(path), card) if is_checked else []
 
+    card, foreign_ids = edit_site(directory, update_files)
+    if foreign_ids:
+        click.echo(
+            f"A neighbor has a detector {foreign_ids[0]!r} too, so this site does not use its own. "
+            "Repeat this command with --qualify-ids."
+        )
     instruction = "Send"
-    if edit_site(directory, update_files) == previous_card:
+    if card == previous_card:
         instruction = "The card has these values already. Unless the manifest has them too, send"
     instruction += f" {directory / CARD_FILE} to the manifest's maintainer"
     if read_site(directory, read_subscription) is None:

@@ -5,7 +5,7 @@ costs more than its arithmetic, so a block prepares several batches at once.
 """
 
 from collections import deque
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import islice
 
 import numpy as np
@@ -91,6 +91,28 @@ class BatchCache:
         # In the cycle. A site that sheds most updates uses only some, and prepares only those.
         self._recent_positions = deque(range(CYCLE_LENGTH), maxlen=2 * CYCLE_LENGTH)
 
+    def adopt_batches(self, other: "BatchCache") -> None:
+        """Keep the batches of a previous model with the same groups, except for changed blocks."""
+        site, previous = self._network, other._network
+        if (
+            not site.layout.has_same_slots(previous.layout)
+            or site.ledger.groups != previous.ledger.groups
+        ):
+            return
+        indexes = {block: index for index, block in enumerate(site.blocks)}
+        moves = {old: indexes[x] for old, x in enumerate(previous.blocks) if x in indexes}
+        for number, batch in other._batches.items():
+            prepared = {new for old, new in moves.items() if old not in batch.unprepared}
+            self._batches[number] = replace(
+                batch,
+                chunks=batch.chunks.copy(),
+                expectations=batch.expectations.copy(),
+                unprepared=set(indexes.values()) - prepared,
+                blocks={moves[x]: y for x, y in batch.blocks.items() if x in moves},
+                encoder_inputs={moves[x]: y for x, y in batch.encoder_inputs.items() if x in moves},
+            )
+        self._last_step = other._last_step
+
     def get_batch(self, history: SiteHistory | History, step: int, origin: int) -> Batch:
         """The batch may lack the corrections of the last two sets of cycles."""
         self._recent_positions.append(step % CYCLE_LENGTH)
@@ -172,8 +194,11 @@ class BatchCache:
     def _complete_chunks(self, batch: Batch, block_index: int) -> None:
         site = self._network
         for chunk_index in self._block_chunks[block_index]:
-            if batch.unprepared.isdisjoint(block_indexes := self._chunk_blocks[chunk_index]):
-                inputs = site.gather_chunk(chunk_index, batch.encoder_inputs, BATCH_SIZE)
+            block_indexes = self._chunk_blocks[chunk_index]
+            if batch.chunks[chunk_index] is None and batch.unprepared.isdisjoint(block_indexes):
+                inputs = site.gather_chunk(
+                    chunk_index, batch.encoder_inputs, batch.origins, batch.live_origin
+                )
                 chunk, batch.chunks[chunk_index] = site.layout.chunks[chunk_index], inputs
                 expectations = inputs.expectations @ chunk.slot_membership.T
                 batch.expectations[:, :, chunk.slot_indexes] = expectations

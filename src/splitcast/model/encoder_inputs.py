@@ -5,7 +5,7 @@ from typing import NamedTuple, cast
 
 import numpy as np
 
-from splitcast.model.disclosure import DisclosureRules
+from splitcast.model.disclosure import DisclosureRules, Pooling
 from splitcast.model.features import ENCODER_FEATURE_COUNT, EXPECTATION_COUNT, Inputs
 from splitcast.model.site_layout import ChunkLayout
 from splitcast.schema.arrays import Booleans, Floats
@@ -41,10 +41,17 @@ def pack_encoder_inputs(inputs: Inputs, mean_counts: Floats) -> Floats:
 
 
 def gather_chunk_inputs(
-    chunk: ChunkLayout, rules: DisclosureRules, blocks: Mapping[int, Floats], row_count: int
+    chunk: ChunkLayout,
+    rules: DisclosureRules,
+    blocks: Mapping[int, Floats],
+    is_withheld: Booleans,
+    low_count: float,
 ) -> ChunkInputs:
-    """`blocks` has results of `pack_encoder_inputs` by block index. Other members count as dead."""
-    packed = np.zeros((row_count, _ROW_COUNT, len(chunk.membership)), np.float32)
+    """`blocks` has results of `pack_encoder_inputs` by block index. Other members count as dead.
+
+    The groups of is_withheld [B, group] get zeros.
+    """
+    packed = np.zeros((len(is_withheld), _ROW_COUNT, len(chunk.membership)), np.float32)
     packed[:, _MEAN_COUNT] = np.nan
     for index, block_columns, chunk_columns in chunk.sources:
         if index in blocks:
@@ -53,4 +60,9 @@ def gather_chunk_inputs(
         packed[:, _EXPECTATIONS], packed[:, _HAS_PROFILE] > 0, packed[:, _HAS_READING] > 0
     )
     pooling = rules.compute_pooling(cast(Inputs, inputs), packed[0, _MEAN_COUNT])
+    if is_withheld.any():
+        # The low-count groups carry the mean of their union, which a new group may have changed.
+        is_low = (packed[0, _MEAN_COUNT] < low_count) @ chunk.membership > 0
+        is_sent = ~(is_withheld | (is_withheld.any(axis=1, keepdims=True) & is_low))
+        pooling = Pooling(*(item * is_sent[:, None] for item in pooling))
     return ChunkInputs(packed[:, :ENCODER_FEATURE_COUNT].copy(), *pooling)

@@ -88,7 +88,7 @@ class LiveInputCache:
             entry.latest_reading,
             entry.is_complete,
         ):
-            chunks = self._gather_chunks(history, blocks)
+            chunks = self._gather_chunks(history, origin, blocks)
             entry = LiveInputs(self._network, history, origin, blocks, chunks, *state[2:])
         self._entry = entry
         return entry
@@ -132,7 +132,7 @@ class LiveInputCache:
         return inputs
 
     def _gather_chunks(
-        self, history: SiteHistory | History, blocks: tuple[BlockInputs | None, ...]
+        self, history: SiteHistory | History, origin: int, blocks: tuple[BlockInputs | None, ...]
     ) -> dict[Quantity, list[ChunkInputs | None]]:
         """A chunk is withheld until all of its blocks have inputs, as in a training batch."""
         site, previous = self._network, self._entry
@@ -151,7 +151,9 @@ class LiveInputCache:
                         for index, block in sources.items()
                         if block and quantity in block.quantities
                     }
-                    results.append(site.gather_chunk(chunk_index, packed, 1))
+                    results.append(
+                        site.gather_chunk(chunk_index, packed, np.array([origin]), origin)
+                    )
                 else:
                     results.append(None)
         return chunks

@@ -107,6 +107,11 @@ class SiteLayout:
             for start in range(0, len(groups), CHUNK_GROUP_COUNT)
         ]
 
+    def has_same_slots(self, other: "SiteLayout") -> bool:
+        """Return whether the chunks have the same groups, and send them in the same slots."""
+        groups, other_groups = ([chunk.groups for chunk in item.chunks] for item in (self, other))
+        return groups == other_groups and np.array_equal(self.slot_groups, other.slot_groups)
+
 
 def _select_neighbors(
     partition: Partition, received: list[tuple[Group, ...]], links: list[Link]

@@ -12,7 +12,7 @@ from splitcast.model.batches import BatchCache
 from splitcast.model.block_schedule import BlockSchedule
 from splitcast.model.compiler.executor import Workspace
 from splitcast.model.config import ModelConfig
-from splitcast.model.edge_layout import compute_edge_slots, compute_group_digest
+from splitcast.model.edge_layout import EdgeSlots, compute_edge_slots, compute_group_digest
 from splitcast.model.forecaster import Forecaster, Prediction
 from splitcast.model.live_inputs import LiveInputCache
 from splitcast.model.parameters import select_member
@@ -27,7 +27,7 @@ from splitcast.model.split_network import SplitNetwork
 from splitcast.model.trainable import SharedWeights
 from splitcast.protocol.batch_schedule import get_cycle_count
 from splitcast.region.blocks import Partition
-from splitcast.region.manifest import Manifest
+from splitcast.region.manifest import Manifest, get_published_manifest
 from splitcast.schema.arrays import Booleans, Floats
 
 __all__ = ["EncodedBatch", "ReturnedGradient", "SiteModel", "TrainResult"]
@@ -63,8 +63,10 @@ class SiteModel:
             manifest, self._site_id, config, partition, self if is_comparable else None
         )
         model.load_state(self.get_state())
-        for quantity, item in model._models.items() if is_comparable else ():
-            item.adopt_forecasters(self._models[quantity])
+        if is_comparable:
+            model._batches.adopt_batches(self._batches)
+            for quantity, item in model._models.items():
+                item.adopt_forecasters(self._models[quantity])
         return model
 
     def get_slot_digests(self, neighbor_id: str) -> tuple[tuple[int, ...], tuple[int, ...]]:
@@ -92,6 +94,7 @@ class SiteModel:
         The loss is that of the target's last batch.
         """
         assert self._history is not None, "encode_batch has not been called"
+        self._network.ledger.record_groups()
         results = {}
         for quantity, model in self._models.items():
             returned = [item for item in returned_gradients if item[0].samples.quantity == quantity]
@@ -130,6 +133,7 @@ class SiteModel:
         """
         target, *others = self._models.values()
         state = target.get_state()
+        state["sent_groups"] = self._network.ledger.state
         for model in others:
             if model.has_trained:
                 state |= {f"{model.quantity}.{x}": y for x, y in model.get_state().items()}
@@ -138,6 +142,7 @@ class SiteModel:
     def load_state(self, state: dict[str, Floats]) -> None:
         """Copy state. If it started from other pretrained weights, training starts again."""
         target, *others = self._models.values()
+        self._network.ledger.load_state(state.get("sent_groups"))
         self.has_discarded_state = not target.load_state(state)
         for model in others:
             model.load_state(select_member(state, model.quantity))
@@ -161,7 +166,12 @@ class SiteModel:
             average_interval=config.average_interval * cycle_count,
         )
         seed = xxhash.xxh3_64_intdigest(f"{manifest.parameters.seed}:{site_id}".encode())
-        self._edges = compute_edge_slots(manifest, site_id, config.group_size)
+        self._published: Manifest = get_published_manifest(manifest)
+        self._edges: dict[str, EdgeSlots] = (
+            previous._edges
+            if previous and previous._published == self._published
+            else compute_edge_slots(self._published, site_id, config.group_size)
+        )
         reusable_blocks = previous._network.blocks if previous else []
         partition = partition or (manifest.sites[site_id].detectors,)
         layout = SiteLayout(manifest, site_id, partition, self._edges)
@@ -173,6 +183,6 @@ class SiteModel:
             quantity: QuantityModel(site, shared, quantity, config, schedule, seed >> 32, workspace)
             for quantity in site.quantities
         }
-        self._batches = BatchCache(site, schedule, seed, config)
+        self._batches: BatchCache = BatchCache(site, schedule, seed, config)
         served_origin = previous._live_inputs.served_origin if previous else None
         self._live_inputs: LiveInputCache = LiveInputCache(site, served_origin)

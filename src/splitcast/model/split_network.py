@@ -9,11 +9,12 @@ from splitcast.model.config import ModelConfig
 from splitcast.model.disclosure import DisclosureRules
 from splitcast.model.edge_layout import SLOT_COUNT
 from splitcast.model.encoder_inputs import ChunkInputs, gather_chunk_inputs
+from splitcast.model.group_ledger import GroupLedger
 from splitcast.model.network import CHANNEL_COUNT, CHANNEL_LIMIT, LIVE_CHANNEL_COUNT
 from splitcast.model.parameters import load_pretrained_weights, select_member
-from splitcast.model.site_layout import SiteLayout
+from splitcast.model.site_layout import CHUNK_GROUP_COUNT, SiteLayout
 from splitcast.protocol.messages import EMBEDDING_SIZE
-from splitcast.schema.arrays import Booleans, Floats
+from splitcast.schema.arrays import Booleans, Floats, Integers
 from splitcast.schema.quantities import Quantity
 
 MAX_VALID_CHANNEL = 1.02 * CHANNEL_LIMIT  # allows for quantization
@@ -46,12 +47,19 @@ class SplitNetwork:
         ]
         self.gradient_rules = DisclosureRules(np.zeros((0, 0), np.float32), config)
         self._chunk_rules = [DisclosureRules(chunk.membership, config) for chunk in layout.chunks]
+        own_ids = {name for block in layout.blocks for name in block.detector_ids}
+        self.ledger = GroupLedger([x for chunk in layout.chunks for x in chunk.groups], own_ids)
+        self._low_count = config.low_count
         self._level_step = CHANNEL_LIMIT / config.level_count
 
-    def gather_chunk(self, index: int, blocks: Mapping[int, Floats], row_count: int) -> ChunkInputs:
-        """The arguments after the chunk's index are those of `gather_chunk_inputs`."""
+    def gather_chunk(
+        self, index: int, blocks: Mapping[int, Floats], origins: Integers, live_origin: int
+    ) -> ChunkInputs:
+        """`blocks` is that of `gather_chunk_inputs`, with one row for each of `origins`."""
         chunk, rules = self.layout.chunks[index], self._chunk_rules[index]
-        return gather_chunk_inputs(chunk, rules, blocks, row_count)
+        groups = slice(index * CHUNK_GROUP_COUNT, (index + 1) * CHUNK_GROUP_COUNT)
+        is_withheld = self.ledger.find_withheld_groups(origins, live_origin)[:, groups]
+        return gather_chunk_inputs(chunk, rules, blocks, is_withheld, self._low_count)
 
     def select_slots(self, chunks: Sequence[Floats | None], shape: tuple[int, int]) -> Floats:
         """[*shape, group] per chunk, or None if it is withheld -> [*shape, S] of all neighbors"""

@@ -5,11 +5,12 @@ from collections import defaultdict
 import msgspec
 import xxhash
 
-from splitcast.region.manifest import Link, Manifest
+from splitcast.region.manifest import Link, Manifest, get_published_manifest
 
 
 def compute_layout_digests(manifest: Manifest, site_id: str, group_size: int) -> dict[str, int]:
     """Hash, for each neighbor, the detectors of both sites, their links and `group_size`."""
+    manifest = get_published_manifest(manifest)
     owners = {key: owner for owner, site in manifest.sites.items() for key in site.detectors}
     links: defaultdict[tuple[str, str], list[Link]] = defaultdict(list)
     for link in manifest.links:

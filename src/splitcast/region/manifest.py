@@ -57,8 +57,19 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     coordinates: dict[str, tuple[float, float]] = {}  # detector_id -> (latitude, longitude)
 
 
+class LocalManifest(Manifest, frozen=True, kw_only=True):
+    """A site's excerpt with changes of its own detectors that no manifest has yet. Never stored."""
+
+    published: Manifest  # which the neighbors know, and from which the slots of the edges follow
+
+
+def get_published_manifest(manifest: Manifest) -> Manifest:
+    return manifest.published if isinstance(manifest, LocalManifest) else manifest
+
+
 def compute_manifest_digest(manifest: Manifest) -> str:
     """Identify the content apart from the revisions, which also count changes to other sites."""
+    manifest = get_published_manifest(manifest)
     content = replace(manifest, format_version=MANIFEST_VERSION, revision=0, removal_revision=0)
     return hashlib.sha256(json.encode(content, order="sorted")).hexdigest()[:16]
 

@@ -10,7 +10,7 @@ from splitcast.errors import InputError
 from splitcast.region.certificates import read_certificate
 from splitcast.region.documents import get_document_directory
 from splitcast.region.fingerprints import compute_fingerprint
-from splitcast.region.manifest import Manifest, replace_speed_unit
+from splitcast.region.manifest import Manifest, get_published_manifest, replace_speed_unit
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest, write_manifest
 from splitcast.region.membership import CARD_FILE, read_card, validate_identities
 from splitcast.region.parameters import validate_parameter_change
@@ -39,7 +39,7 @@ class Recipient:
 
 def review_manifest(directory: Path, manifest: Manifest) -> Manifest:
     """Return the site's excerpt of `manifest`, unless it misdescribes the site or its region."""
-    documents = get_document_directory(directory)
+    documents, manifest = get_document_directory(directory), get_published_manifest(manifest)
     card = read_card(documents / CARD_FILE)
     remedy = f"have {directory / CARD_FILE} added with `splitcast region add`"
     entry = manifest.sites.get(card.site_id)
@@ -47,8 +47,13 @@ def review_manifest(directory: Path, manifest: Manifest) -> Manifest:
         raise InputError(f"the manifest does not list site {card.site_id!r}; {remedy}")
     if read_certificate(documents / IDENTITY_FILE) not in entry.certificates:
         raise InputError(f"the manifest lists another certificate for this site; {remedy}")
-    # A shorter detector list would shrink the groups that the embeddings pool.
-    if differences := set(entry.detectors) ^ set(card.detectors):
+    # A manifest may lack the site's own changes, but may make none itself.
+    joined_path, listed = documents / MANIFEST_FILE, set(entry.detectors)
+    differences = listed.symmetric_difference(card.detectors)
+    if differences and joined_path.exists():
+        joined_entry = read_manifest(joined_path).sites.get(card.site_id, card)
+        differences &= listed.symmetric_difference(joined_entry.detectors)
+    if differences:
         raise InputError(
             f"the manifest and this site's card differ in detector {min(differences)!r}. If the "
             "card is outdated, as after a restore, run `splitcast site update --detectors` with "

@@ -22,6 +22,8 @@ from splitcast.region.documents import DOCUMENT_NAMES, get_document_directory
 from splitcast.region.fingerprints import compute_fingerprint
 from splitcast.region.manifest import MANIFEST_VERSION, Manifest, SiteEntry, compute_manifest_digest
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
+from splitcast.region.membership import CARD_FILE, read_card
+from splitcast.region.own_detectors import apply_own_detectors
 from splitcast.region.parameters import restore_fixed_parameters, validate_parameter_change
 from splitcast.schema.region_parameters import RegionParameters
 from splitcast.settings.api_access import CorsOrigin, NamedToken, TokenName
@@ -43,6 +45,7 @@ PARAMETERS_FILE = f"{STATE_DIRECTORY}/parameters.toml"  # under which the stores
 CONFIGURATION_FILES = (
     SETTINGS_FILE,
     MANIFEST_FILE,
+    CARD_FILE,
     IDENTITY_FILE,
     API_CERTIFICATE_FILE,
     API_KEY_FILE,
@@ -107,7 +110,7 @@ class SiteConfiguration:
 
     directory: Path
     settings: SiteSettings
-    manifest: Manifest
+    manifest: Manifest  # with the detectors of the site's card
     peers: dict[str, SiteEntry]  # the only sites that may receive anything
     parameter_error: str = ""  # why `manifest` lacks an edit of the file's parameters
     # The last valid content of the files that requests read, by the function that reads it.
@@ -285,6 +288,9 @@ def load_site_configuration(
     except InputError as error:
         parameters = restore_fixed_parameters(recorded, manifest.parameters)
         manifest, parameter_error = replace(manifest, parameters=parameters), str(error)
+    card_path = manifest_path.with_name(CARD_FILE)
+    if card_path.exists() and (card := read_card(card_path)).site_id == settings.site_id:
+        manifest = apply_own_detectors(manifest, card)
     peers = select_peers(manifest, settings)
     return SiteConfiguration(directory, settings, manifest, peers, parameter_error)
 
