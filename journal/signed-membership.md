@@ -10,7 +10,7 @@ finished 4,000 cards after 169 s.
 
 | | python-tuf 7.1 | Our files |
 |---|---|---|
-| Anonymous memory of the imports, beyond `ssl` and `json` | 11.6 MB (`tuf.ngclient`, with securesystemslib and urllib3) | 2.8 MB (`urllib.request`), and only at a site that follows revisions |
+| Anonymous memory of the imports, beyond `ssl` and `json` | 11.6 MB (`tuf.ngclient`, with securesystemslib, urllib3 and cryptography) | 2.8 MB (`urllib.request`), and only at a site that follows revisions |
 | Requests per poll | Root and timestamp. After any change in the region, also snapshot and targets, which list every site or every hash bin. | One conditional GET |
 | A revision that does not concern a site | New metadata to fetch and verify | The file is not rewritten: 304 |
 | Expiry | The client refuses expired metadata | Warns |
@@ -29,7 +29,7 @@ We gave up TUF's snapshot role and thresholds. A mirror can therefore freeze one
 - **An excerpt keeps its revision number** until a revision concerns it. So the neighbors' numbers in the Hello prove nothing at a site that follows revisions, and it reports no `manifest_outdated`.
 - **Removals apply even if the rest is refused.** Otherwise an unrelated mismatch of the site's own card would keep a removed member connected.
 - **`--yes` is no policy.** It approves the present recipients only. The policy has its own option.
-- **A revocation withdraws all of a site's keys.** A thief can endorse a key of his own, so the maintainer cannot tell which one is genuine.
+- **A revocation withdraws all of a site's keys.** A thief can endorse another key, so the maintainer cannot tell which one is genuine.
 - **A new `--trust` resets the revision,** since a thief of the maintainer's key can sign revision 2^32 - 1.
 - **An invitation is a private key.** The request is signed with it, so plain HTTP does not reveal it, and the registrar stores only the public half.
 - **A card request names the site's revision,** and must not be older than its last accepted card. That stops a replay without a clock or a counter at the site.

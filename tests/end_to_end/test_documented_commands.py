@@ -21,6 +21,8 @@ from tests.test_documentation import PAGES
 
 EXAMPLE = re.compile(r"(?:^|\$\()splitcast site ([a-z-]+) \S+([^#)\n]*)", re.MULTILINE)
 OFFLINE_COMMANDS = ("init", "run", "restore", "force-recovery")
+# test_signed_membership.py runs the examples that need a maintainer.
+MEMBERSHIP_PLACEHOLDER = re.compile("INVITATION|--trust FINGERPRINT")
 # These may exit with status 1: no detector is shifted, and the machine may be overloaded.
 EXPECTED_OUTPUTS = {"confirm-level": "detector", "doctor": "state: intact"}
 
@@ -28,7 +30,11 @@ EXPECTED_OUTPUTS = {"confirm-level": "detector", "doctor": "state: intact"}
 def list_examples():
     text = "\n".join(page.read_text() for page in PAGES)
     examples = dict.fromkeys((name, options.strip()) for name, options in EXAMPLE.findall(text))
-    return [example for example in examples if example[0] not in OFFLINE_COMMANDS]
+    return [
+        (name, options)
+        for name, options in examples
+        if name not in OFFLINE_COMMANDS and not MEMBERSHIP_PLACEHOLDER.search(options)
+    ]
 
 
 def run_example(name, options, site_directory, directory):

@@ -6,6 +6,7 @@ import unicodedata
 from collections import defaultdict
 from collections.abc import Callable, Container, Mapping
 from dataclasses import dataclass, field
+from functools import cache
 from pathlib import Path
 
 from splitcast.errors import InputError
@@ -181,6 +182,7 @@ def _visit_rows(
         indexes = [index for index, name in enumerate(columns) if re.fullmatch(pattern, name)]
         return [index for index in indexes if columns[index] != "id"] or indexes
 
+    @cache  # most rows have no cell that names a column
     def score_header(columns: tuple[str, ...]) -> int:
         """A title such as "Station,Main Street" names fewer roles, and less exactly."""
         if not all(match_columns(columns, role) for role in required_roles):
@@ -206,15 +208,17 @@ def _visit_rows(
     number_indexes = [indexes[role] for role in indexes.keys() - {*required_roles, "name", "note"}]
     marks = find_decimal_marks(cells[index] for _, cells in rows for index in number_indexes)
     errors, header_score = [], min(score_header(table.columns), 2)
+    role_pattern = re.compile("|".join([*patterns, *patterns.values()]))
+    normalize_cell = cache(normalize_column_name)
     for line_number, cells in rows:
         row = _Row(
             {}, min(marks) if len(marks) == 1 else None, table.delimiter == "," and not marks
         )
-        names = tuple(map(normalize_column_name, cells))
+        names = tuple(map(normalize_cell, cells))
         if names == table.columns:
             continue
         id_names = tuple(names[indexes[role]] for role in required_roles)
-        if not any(match_columns(id_names, role) for role in patterns):
+        if not any(map(role_pattern.fullmatch, id_names)):
             # In other columns, words such as "Loop" and "Operator" are ordinary values.
             names = tuple(
                 name
