@@ -20,7 +20,7 @@ from splitcast.archive import store as tables
 from splitcast.archive.recorder import RECENT_ORIGIN_COUNT, ForecastRecorder
 from splitcast.archive.records import RecordLayout, build_records
 from splitcast.archive.scoring import TOTALS_SHAPE
-from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.schema.forecast import Forecast
 from splitcast.schema.time_grid import DAY_S, HOUR_S
 from splitcast.settings.site_configuration import (
@@ -69,7 +69,7 @@ def fill_archive(configuration: SiteConfiguration, day_count: int, end: int) -> 
 
 def measure_recorder(configuration: SiteConfiguration, end: int) -> None:
     manifest, site_id = configuration.manifest, configuration.site_id
-    history = History(manifest.parameters, manifest.sites[site_id].detectors)
+    history = SiteHistory(manifest.parameters, manifest.sites[site_id].detectors)
     for start in range(end - 3 * DAY_S, end, DAY_S):
         history.add_readings(generate_site_readings(manifest, site_id, start, start + DAY_S))
     recorder, durations = ForecastRecorder(configuration), np.zeros((30, 2))

@@ -8,7 +8,7 @@ from numpy.testing import assert_array_equal
 
 from splitcast.history.annotation_request import AnnotationRequest, plan_annotation
 from splitcast.history.history import History
-from splitcast.history.screening.snapshot import decode_snapshot
+from splitcast.history.screening.snapshot import decode_snapshots
 from splitcast.schema.readings import ReadingBlock
 from splitcast.settings.annotations import Annotation
 from tests.history.support import DAY_S, MONDAY, create_parameters
@@ -196,5 +196,5 @@ def test_masked_multiples_are_not_learned_from_the_partial_oldest_day():
     event = Annotation(id="", kind="event", detectors=IDS[:1], start=start, end=end)
     site.history.set_annotations([event])
     assert site.get_flags().get("implausible") == list(IDS)
-    checkpoints = decode_snapshot(site.history.export_snapshot(), IDS).checkpoints
+    checkpoints = decode_snapshots([site.history.export_snapshot()], IDS).checkpoints
     assert {state.learned_factors for state in checkpoints.values()} == {()}

@@ -17,7 +17,7 @@ import msgspec
 import numpy as np
 import uvloop
 
-from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.ingest.service import ReadingService, SubmissionObserver
 from splitcast.ipc.forecast_content import Content, ContentEncoder
 from splitcast.ipc.shared_publication import ServedForecast
@@ -152,7 +152,7 @@ class FakeBackend(SubmissionObserver):
         self.configuration = SiteConfiguration(directory, settings, manifest, {})
         self.forecast = build_forecast()
         self.status = build_status()
-        self.history = History(manifest.parameters, DETECTOR_IDS)
+        self.history = SiteHistory(manifest.parameters, DETECTOR_IDS)
         self._publisher = ForecastPublisher()
         self.forecast_call_count = 0
         self.forecast_future = None

@@ -10,7 +10,7 @@ from splitcast.archive.gain import build_gain_report
 from splitcast.archive.queries import read_forecasts
 from splitcast.archive.recorder import ForecastRecorder
 from splitcast.archive.store import MAX_TIME, ArchiveStore
-from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.region.manifest import Manifest, SiteEntry
 from splitcast.schema.readings import ReadingBlock
 from splitcast.schema.region_parameters import RegionParameters
@@ -33,7 +33,7 @@ class ArchivingSite:
         configuration.state_directory.mkdir(exist_ok=True)
         self.parameters = configuration.manifest.parameters
         self.detector_ids = configuration.manifest.sites["s1"].detectors
-        self.history = history or History(self.parameters, self.detector_ids)
+        self.history = history or SiteHistory(self.parameters, self.detector_ids)
         self.recorder = ForecastRecorder(configuration)
 
     def update_settings(self, **changes):

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 
 from splitcast.history.adjustments import Estimates, adjust_forecasts
-from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.region.detector_details import DetectorDetails, write_detector_details
 from splitcast.region.manifest import Link
 from splitcast.settings.annotations import read_annotations
@@ -24,7 +24,7 @@ def set_parameters(backend, **changes):
     parameters = msgspec.structs.replace(manifest.parameters, **changes)
     manifest = msgspec.structs.replace(manifest, parameters=parameters)
     backend.configuration = replace(backend.configuration, manifest=manifest)
-    backend.history = History(parameters, DETECTOR_IDS)
+    backend.history = SiteHistory(parameters, DETECTOR_IDS)
 
 
 def prepare_site(api):

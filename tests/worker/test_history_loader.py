@@ -1,12 +1,11 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
-from functools import partial
 
 import numpy as np
 import pytest
 
-from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.schema.readings import ReadingBlock
 from splitcast.storage.readings.changes import run_operations
 from splitcast.storage.readings.operations import StoreReadings
@@ -32,40 +31,40 @@ def store(tmp_path):
 @pytest.fixture
 def loader(store):
     post_minutes(store, -2)
-    loader = HistoryLoader(store, partial(History, create_parameters(), ("a",)))
-    loader.load_changes()
+    loader = HistoryLoader(store, SiteHistory(create_parameters(), ("a",)))
+    loader.load_first_blocks()
     return loader
 
 
 def test_recent_write_across_chunks_is_loaded_once_without_a_transaction(store, loader):
     post_minutes(store, -1, 0)
     store.open_records = None
-    assert loader.load_recent_write()
+    assert loader.load_recent_writes()
     version = loader.history.version
     loader.load_changes()
     assert (loader.history.latest_timestamp, loader.history.version) == (CHUNK_START, version)
 
 
-@pytest.mark.parametrize("posts", [[[0], [1]], [[-60, 0]], [[0, 120]]])
-def test_several_old_or_future_writes_are_left_to_load_changes(store, loader, posts):
+@pytest.mark.parametrize("posts", [[[-60, 0]], [[0, 120]]])
+def test_old_or_future_writes_are_left_to_load_changes(store, loader, posts):
     for minutes in posts:
         post_minutes(store, *minutes)
-    assert not loader.load_recent_write()
+    assert not loader.load_recent_writes()
     loader.load_changes()
     assert CHUNK_START <= loader.history.latest_timestamp <= CHUNK_START + 60
 
 
 def test_recent_write_does_not_wait_for_screening(store, loader):
     post_minutes(store, 0)
-    with ThreadPoolExecutor(1) as executor, loader.history._write_lock:
-        assert not executor.submit(loader.load_recent_write).result(timeout=10)
+    with ThreadPoolExecutor(1) as executor, loader.history.blocks[0]._write_lock:
+        assert not executor.submit(loader.load_recent_writes).result(timeout=10)
 
 
 def test_retention_deletes_nothing_until_stored_readings_confirm_the_clock(tmp_path, monkeypatch):
     def run_retention(minute):
         monkeypatch.setattr(time, "time", lambda: START + 60.0 * minute)
-        loader = HistoryLoader(store, lambda: History(create_parameters(), ("a",), ()))
-        loader.load_changes()
+        loader = HistoryLoader(store, SiteHistory(create_parameters(), ("a",), ()))
+        loader.load_first_blocks()
         run_operations(store.apply_operation, loader.plan_retention(400))
 
     def read_old_cells(**options):

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from splitcast.history.baselines import compute_typical
-from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.schema.problems import Problem, ProblemClock
 from splitcast.server.post_monitor import PostMonitor
 from splitcast.storage.readings.changes import ChangePlanner, run_operations
@@ -31,8 +31,8 @@ def store(tmp_path):
 
 
 def create_loader(store):
-    loader = HistoryLoader(store, partial(History, create_parameters(), ("a", "b")))
-    loader.load_changes()
+    loader = HistoryLoader(store, SiteHistory(create_parameters(), ("a", "b")))
+    loader.load_first_blocks()
     return loader
 
 
@@ -173,7 +173,7 @@ def test_history_after_an_undo_equals_one_that_never_saw_the_import(store):
     loader.history.read_means(origins)
     version = loader.history.version
     run_operations(store.apply_operation, planner.plan_reversal(store.list_changes()[0], True))
-    loader.rebuild_if_outdated()
+    loader.update_blocks()
     assert loader.history.version > version
     assert loader.history.latest_timestamp == clean.history.latest_timestamp
     for read in (get_labels, compute_typical):
@@ -187,7 +187,7 @@ def test_history_follows_a_clock_that_is_corrected_in_either_direction(store, mo
     for minute, expected_minute in [(2, 1), (future_minute + 1, future_minute), (2, 1)]:
         monkeypatch.setattr(time, "time", partial(float, START + 60 * minute))
         loader.load_changes()
-        loader.rebuild_if_outdated()
+        loader.update_blocks()
         assert loader.history.latest_timestamp == START + 60 * expected_minute
         assert bool(loader.future_timestamp) == (expected_minute == 1)
 

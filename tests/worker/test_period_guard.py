@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from splitcast.errors import StorageError
-from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.ingest.request import parse_readings_request
 from splitcast.ingest.samples.posted_rows import PostedRows
 from splitcast.schema.readings import ReadingBlock
@@ -31,7 +31,7 @@ class Site:
 
     def __init__(self, store):
         self.store, self.content, self.post_count = store, b"", 0
-        self.loader = HistoryLoader(store, lambda: History(PARAMETERS, DETECTOR_IDS))
+        self.loader = HistoryLoader(store, SiteHistory(PARAMETERS, DETECTOR_IDS))
         self.writer = PostWriter(store.apply_operation, 60)
         self.start_guards(1)
 
@@ -59,7 +59,7 @@ class Site:
             contents = list(split_contents(readings.load_contents(), 60))
             self.writer.store_post(contents, "", self.post_count)
             self.loader.load_changes()
-            self.loader.rebuild_if_outdated()
+            self.loader.update_blocks()
             accepted += [item] * readings.accepted_count
         return accepted
 
@@ -221,7 +221,7 @@ def test_dead_and_sparse_detectors_are_not_searched_one_by_one(monkeypatch):
     detector_ids, generator = tuple(map(str, range(3000))), np.random.default_rng(0)
     flows = np.where(generator.random((120, 3000)) < 0.5, 5, np.nan).astype(np.float32)
     flows[60:, ::3] = np.nan
-    history = History(PARAMETERS, detector_ids)
+    history = SiteHistory(PARAMETERS, detector_ids)
     history.add_readings(ReadingBlock(START + 60 * np.arange(120), detector_ids, {"flow": flows}))
     monkeypatch.setattr(history, "find_readings", reader := Mock(wraps=history.find_readings))
     guard = PeriodGuard(lambda: history, None, None)

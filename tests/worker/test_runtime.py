@@ -144,7 +144,7 @@ def test_connections_are_polled_while_the_history_loads(tmp_path, monkeypatch):
     monkeypatch.setattr(PeerNetwork, "poll_connections", record_poll)
     with ExitStack() as stack:
         history = open_runtime(stack, configuration).engine.history
-    assert loaded_timestamps[0] < history.latest_timestamp == block.timestamps[-1]
+    assert loaded_timestamps[0] is None and history.latest_timestamp == block.timestamps[-1]
 
 
 def test_copy_beside_the_original_is_refused_and_named_at_all_three_processes(tmp_path):

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 import xxhash
 
-from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.settings.annotations import ANNOTATIONS_FILE, Annotation, encode_annotations
 from splitcast.storage.readings.records import Metadata
 from splitcast.storage.readings.store import ReadingStore
@@ -27,7 +27,7 @@ def generate_flows():
 
 
 def save_screening_file(directory):
-    history = History(PARAMETERS, "abcd")
+    history = SiteHistory(PARAMETERS, "abcd")
     add_flows(history, NOON, generate_flows())
     with closing(ReadingStore(directory, PARAMETERS.interval_s)) as store:
         ScreeningFile(directory, store).save_if_changed(history)
@@ -40,10 +40,10 @@ def read_former_file(version):
 
 
 def load_masked_ids(directory, detector_ids="abcd"):
-    history = History(PARAMETERS, detector_ids)
+    history = SiteHistory(PARAMETERS, detector_ids)
     with closing(ReadingStore(directory, PARAMETERS.interval_s)) as store:
         screening_file = ScreeningFile(directory, store)
-        screening_file.restore_history(history)
+        screening_file.restore_snapshots(history.blocks, history.detector_ids)
         add_flows(history, NOON, generate_flows()[-3 * 288 :, : len(detector_ids)])
         screening_file.save_if_changed(history)
     return history.get_detector_flags(NOON).get("implausible", [])
@@ -71,7 +71,7 @@ def generate_doubled_flows():
 
 
 def save_doubled_file(directory):
-    history, start = History(PARAMETERS, "ab"), datetime.fromtimestamp(NOON - 17 * 86400, UTC)
+    history, start = SiteHistory(PARAMETERS, "ab"), datetime.fromtimestamp(NOON - 17 * 86400, UTC)
     history.set_annotations(
         [Annotation(id="", kind="confirmed_level", detectors=("b",), start=start)]
     )
@@ -86,10 +86,10 @@ def test_envelope_outlasts_an_upgrade_and_restarts(tmp_path, is_former):
     if is_former:  # what save_doubled_file wrote in release 0.6.0
         (tmp_path / SCREENING_FILE).write_bytes(read_former_file("6-doubled"))
     for day in range(12, 20):
-        history, end = History(PARAMETERS, "ab"), NOON - (19 - day) * 86400
+        history, end = SiteHistory(PARAMETERS, "ab"), NOON - (19 - day) * 86400
         with closing(ReadingStore(tmp_path, PARAMETERS.interval_s)) as store:
             screening_file = ScreeningFile(tmp_path, store)
-            screening_file.restore_history(history)
+            screening_file.restore_snapshots(history.blocks, history.detector_ids)
             add_flows(history, end, generate_doubled_flows()[(day - 3) * 288 : day * 288])
             screening_file.save_if_changed(history)
         assert history.get_detector_flags(end) == {"undecided": ["a"]}
@@ -105,7 +105,7 @@ def test_damaged_file_is_ignored(tmp_path):
 def test_new_history_gets_the_annotations_from_before_an_invalid_edit(tmp_path):
     start, end = (datetime.fromtimestamp(x, UTC) for x in (NOON, NOON + 7200))
     closure = Annotation(id="1", kind="closure", detectors=("a",), start=start, end=end)
-    history, restarted = (History(PARAMETERS, "ab") for _ in range(2))
+    history, restarted = (SiteHistory(PARAMETERS, "ab") for _ in range(2))
     with closing(ReadingStore(tmp_path / "state", PARAMETERS.interval_s)) as store:
         monitor = ScreeningMonitor(
             tmp_path, ScreeningFile(tmp_path / "state", store), lambda: history
@@ -113,12 +113,12 @@ def test_new_history_gets_the_annotations_from_before_an_invalid_edit(tmp_path):
         for content in (encode_annotations([closure]), b"note = no string"):
             (tmp_path / ANNOTATIONS_FILE).write_bytes(content)
             monitor.observe_history(NOON)
-        ScreeningFile(tmp_path / "state", store).restore_history(restarted)
+        ScreeningFile(tmp_path / "state", store).restore_annotations(restarted)
     assert restarted.get_detector_flags(NOON)["closed"] == ["a"]
 
 
 def test_deleting_an_invalid_annotations_file_ends_its_problem(tmp_path):
-    history, path, codes = History(PARAMETERS, "ab"), tmp_path / ANNOTATIONS_FILE, []
+    history, path, codes = SiteHistory(PARAMETERS, "ab"), tmp_path / ANNOTATIONS_FILE, []
     status = SimpleNamespace(add_problems=lambda items: codes.append([x.code for x in items]))
     with closing(ReadingStore(tmp_path / "state", PARAMETERS.interval_s)) as store:
         monitor = ScreeningMonitor(tmp_path, ScreeningFile(tmp_path, store), lambda: history)
@@ -138,7 +138,7 @@ def test_closure_that_cannot_apply_is_reported(tmp_path, detector_id, end, probl
     start, end = (x and datetime.fromtimestamp(NOON + x, UTC) for x in (-3600, end))
     closure = Annotation(id="1", kind="closure", detectors=(detector_id,), start=start, end=end)
     (tmp_path / ANNOTATIONS_FILE).write_bytes(encode_annotations([closure]))
-    history, problems = History(PARAMETERS, "ab", aliases={"old": "a"}), []
+    history, problems = SiteHistory(PARAMETERS, "ab", aliases={"old": "a"}), []
     with closing(ReadingStore(tmp_path / "state", PARAMETERS.interval_s)) as store:
         screening_file = ScreeningFile(tmp_path / "state", store)
         monitor = ScreeningMonitor(tmp_path, screening_file, lambda: history)

@@ -48,7 +48,7 @@ from splitcast.storage.replica_log.store import ReplicaLogStore
 from splitcast.storage.steps.checkpoints import CheckpointStore
 from splitcast.transport.errors import classify_error
 from splitcast.transport.identity import TlsIdentity
-from splitcast.worker.history_loader import get_loadable_end
+from splitcast.worker.history_reader import get_loadable_end
 from splitcast.worker.monitors.feed_monitor import describe_future_readings
 from splitcast.worker.monitors.loss_monitor import read_loss_problems
 from splitcast.worker.monitors.neighbor_problems import CAUSES, list_neighbor_problems

@@ -5,10 +5,10 @@ import shutil
 import threading
 import time
 from collections.abc import Callable
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from splitcast.archive.records import PREDICTORS, RecordLayout, build_records
 from splitcast.archive.scoring import RunningErrors, compute_hourly_totals, compute_running_errors
@@ -24,6 +24,8 @@ from splitcast.archive.store import (
 from splitcast.errors import CorruptStoreError
 from splitcast.history.baselines import predict_persistence, predict_profile
 from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
+from splitcast.schema.arrays import Floats
 from splitcast.schema.forecast import Forecast
 from splitcast.schema.problems import Problem
 from splitcast.schema.quantities import HORIZONS_MIN
@@ -37,6 +39,10 @@ TOTALS_RETENTION_S = 400 * DAY_S
 LOSS_REPORT_DURATION_S = DAY_S
 SIZE_DELETION_SPAN_S = 300  # of the origins that one transaction deletes from a full archive
 LIVE_WRITE_PERIOD_S, REPLAY_WRITE_PERIOD_S = 10.0, 0.5  # minimum time between transactions
+# For each so many detectors, an origin's forecast may be replaced for one more period before it is
+# written. So a large site, whose forecast changes with each of its many posts, writes it only once.
+DELAYED_DETECTOR_COUNT = 1000
+MAX_IMMEDIATE_BLOCK_COUNT = 4  # the writer computes the baselines of more, to delay no step
 UNKNOWN_ERRORS: RunningErrors = {name: [None] * len(HORIZONS_MIN) for name in PREDICTORS}
 
 logger = logging.getLogger(__name__)
@@ -45,8 +51,9 @@ logger = logging.getLogger(__name__)
 class PendingForecast(NamedTuple):
     forecast: Forecast
     fallback: Forecast
-    baselines: list[NDArray[np.float32]]
-    history: History
+    baselines: dict[History, Floats]  # of the blocks that the step thread has computed
+    history: SiteHistory
+    due_time: float  # monotonic; until then only a later origin makes the writer take it
 
 
 class ForecastRecorder:
@@ -75,7 +82,7 @@ class ForecastRecorder:
     def record_forecast(
         self,
         forecast: Forecast,
-        history: History,
+        history: SiteHistory,
         get_fallback: Callable[[], Forecast],
     ) -> None:
         """Queue `forecast`, unless its origin and readings are unchanged. Does no I/O."""
@@ -84,13 +91,16 @@ class ForecastRecorder:
             return
         if forecast.detector_ids != history.detector_ids:  # the manifest has just changed
             return
+        delay_s = len(forecast.detector_ids) // DELAYED_DETECTOR_COUNT * LIVE_WRITE_PERIOD_S
+        due_time = time.monotonic() + delay_s * self.has_recorded
         self._recorded_key = key
-        baselines = [
-            predict_profile(history, forecast.origin),
-            predict_persistence(history, forecast.origin),
-        ]
-        entry = PendingForecast(forecast, get_fallback(), baselines, history)
+        blocks = history.blocks if len(history.blocks) <= MAX_IMMEDIATE_BLOCK_COUNT else ()
+        baselines = {block: _predict_baselines(block, forecast.origin) for block in blocks}
+        fallback = get_fallback()
         with self._condition:
+            if earlier := self._pending.get(forecast.origin):
+                due_time = earlier.due_time
+            entry = PendingForecast(forecast, fallback, baselines, history, due_time)
             if not self._pending:
                 self._condition.notify()
             self._pending[forecast.origin] = entry
@@ -132,6 +142,8 @@ class ForecastRecorder:
         """After a failure the forecasts stay queued, and a corrupt archive is set aside."""
         with self._condition:
             entries = list(self._pending.values())
+            if entries and time.monotonic() < entries[-1].due_time and not self._is_stopping:
+                entries.pop()
         if not entries:
             return
         configuration = self.configuration
@@ -159,7 +171,7 @@ class ForecastRecorder:
     def _update_archive(
         self, configuration: SiteConfiguration, entries: list[PendingForecast]
     ) -> None:
-        newest, *_, history = entries[-1]
+        newest, history = entries[-1].forecast, entries[-1].history
         unit, bin_s = history.parameters.unit, history.grid.bin_s
         if self._store and self._store.is_removed():
             self.close_store()
@@ -172,7 +184,7 @@ class ForecastRecorder:
             )
         store, end = self._store, newest.origin + 1
         with store.begin_write():
-            for forecast, fallback, baselines, source in entries:
+            for forecast, fallback, baselines, source, _ in entries:
                 is_past_origin = (forecast.latest_reading or 0) >= forecast.origin  # a slow clock
                 if (
                     is_past_origin
@@ -180,7 +192,8 @@ class ForecastRecorder:
                 ):
                     continue
                 layout = RecordLayout(source.parameters.unit, forecast.detector_ids)
-                record, comparison = build_records(forecast, fallback, baselines)
+                joined = source.join_columns(partial(_get_baselines, baselines, forecast.origin), 1)
+                record, comparison = build_records(forecast, fallback, list(joined))
                 store.put_record(FORECASTS, forecast.origin, layout, record)
                 store.put_record(RECENT_COMPARISONS, forecast.origin, layout, comparison)
                 if forecast.origin % bin_s == 0:  # the labels of these origins do not overlap
@@ -207,7 +220,16 @@ class ForecastRecorder:
             self._failure = f"{self._failure}; cannot move it to {destination}: {error.strerror}"
 
 
-def _update_hourly_totals(store: ArchiveStore, history: History, origin: int) -> None:
+def _predict_baselines(block: History, origin: int) -> Floats:
+    """Return [2, D, 3]: the values of PREDICTORS[2:]."""
+    return np.stack([predict_profile(block, origin), predict_persistence(block, origin)])
+
+
+def _get_baselines(computed: dict[History, Floats], origin: int, block: History) -> Floats:
+    return computed[block] if block in computed else _predict_baselines(block, origin)
+
+
+def _update_hourly_totals(store: ArchiveStore, history: SiteHistory, origin: int) -> None:
     """Score the last day and, in rotation, one older day whose readings are still in memory."""
     day_count = history.parameters.history_days
     end = origin // HOUR_S * HOUR_S + HOUR_S

@@ -19,7 +19,7 @@ from splitcast.archive.store import (
     RecordTable,
 )
 from splitcast.history.congestion import CONGESTED_RATIO, compute_free_flow_speeds
-from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.schema.arrays import Floats
 from splitcast.schema.forecast import PROBABILITY_DECIMAL_COUNT
 from splitcast.schema.quantities import DECIMAL_COUNTS, HORIZONS_MIN
@@ -30,6 +30,7 @@ MIN_LABEL_COUNT = 100  # the mean error of fewer labels would disclose too much 
 RUNNING_WINDOW_S = 3 * HOUR_S
 MAX_LABEL_AGE_S = 1800  # of the newest labels of a running error
 MAX_BATCH_ROWS = 8000  # origins times detectors; bounds the memory and the time of one NumPy call
+MIN_BATCH_ORIGIN_COUNT = 24  # since reading a batch's labels takes a call for each block
 # An hour's totals are float64 [condition, total, horizon].
 # Those of CONGESTION_FORECASTS have squared errors, and an older record lacks them.
 ALL_FORECASTS, OUTAGE_FORECASTS, CONGESTION_FORECASTS = range(3)
@@ -47,7 +48,7 @@ class ErrorBatch(NamedTuple):
     congestion_errors: NDArray[np.float32] | None  # squared, of the first two predictors
 
 
-def compute_running_errors(store: ArchiveStore, history: History, end: int) -> RunningErrors:
+def compute_running_errors(store: ArchiveStore, history: SiteHistory, end: int) -> RunningErrors:
     """Return each predictor's MAE per horizon on the same labels, which are the newest ones.
 
     It is None with too few labels, and if the present ones are mostly missing or masked.
@@ -78,14 +79,15 @@ def compute_running_errors(store: ArchiveStore, history: History, end: int) -> R
 
 
 def compute_hourly_totals(
-    store: ArchiveStore, history: History, start: int, end: int
+    store: ArchiveStore, history: SiteHistory, start: int, end: int
 ) -> dict[int, NDArray[np.float64]]:
     """Return the totals by the start of the hour that contains the origins."""
     hourly_totals: dict[int, NDArray[np.float64]] = {}
     congested_speeds = None
     if history.has_quantity("speed"):
-        speeds = history.sample_window("speed")
-        congested_speeds = CONGESTED_RATIO * compute_free_flow_speeds(speeds)
+        congested_speeds = CONGESTED_RATIO * history.join_columns(
+            lambda block: compute_free_flow_speeds(block.sample_window("speed"))
+        )
     for batch in _read_errors(store, SAMPLED_COMPARISONS, history, start, end, congested_speeds):
         totals = np.zeros((len(batch.origins), *TOTALS_SHAPE))
         terms = _list_terms(batch.errors[:, :2], batch.uses_neighbors)
@@ -128,7 +130,7 @@ def _round_mean_error(total: float, label_count: float, decimal_count: int) -> f
 def _read_errors(
     store: ArchiveStore,
     table: RecordTable[ComparisonRecord],
-    history: History,
+    history: SiteHistory,
     start: int,
     end: int,
     congested_speeds: Floats | None = None,
@@ -137,7 +139,7 @@ def _read_errors(
     for layout, rows in groupby(store.read_records(table, start, end), lambda row: row[1]):
         columns = layout.find_columns(history.detector_ids)
         has_same_detectors = layout.detector_ids == history.detector_ids
-        batch_size = max(MAX_BATCH_ROWS // max(len(layout.detector_ids), 1), 1)
+        batch_size = max(MAX_BATCH_ROWS // max(len(layout.detector_ids), 1), MIN_BATCH_ORIGIN_COUNT)
         while batch := list(islice(rows, batch_size)):
             origins = np.array([origin for origin, _, _ in batch])
             records = [record for _, _, record in batch]

@@ -12,6 +12,7 @@ from msgspec import Meta, Struct
 
 from splitcast.errors import InputError
 from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.region.local_time import parse_local_time
 from splitcast.schema.time_grid import DAY_S
 from splitcast.settings.annotations import Annotation, Kind, insert_annotations
@@ -42,7 +43,7 @@ class AnnotationRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields
 
 
 def plan_annotation(
-    request: AnnotationRequest, history: History
+    request: AnnotationRequest, history: SiteHistory
 ) -> tuple[Annotation, Callable[[bytes], bytes]]:
     """Return the annotation, and the function that adds it to the content of annotations.toml.
 
@@ -60,21 +61,13 @@ def plan_annotation(
     if request.kind == "confirmed_level":
         if end is not None:
             raise InputError("a confirmed_level has no end")
-        flags = history.get_detector_flags(data_end)
-        shift_start = history.get_health(data_end).get_shift_start()
-        if shift_start is not None:
-            detectors = detectors or history.detector_ids
-        is_deviating = history.get_health(data_end).get_deviation_starts() <= data_end
-        detectors = detectors or tuple(flags.get("implausible", ()))
-        detectors = detectors or tuple(compress(history.detector_ids, is_deviating))
+        detectors = detectors or _select_unconfirmed_detectors(history, data_end)
         if not detectors:
             raise InputError(
                 "no detector is flagged implausible or has left its envelope; name the detectors "
                 "to confirm"
             )
-        groups = (
-            {start: detectors} if start else _group_by_level_start(history, detectors, data_end)
-        )
+        groups = {start: detectors} if start else _group_by_start(history, detectors, data_end)
         window_start = datetime.fromtimestamp(
             max(data_end - parameters.history_days * DAY_S, 0), UTC
         )
@@ -118,6 +111,30 @@ def _parse_time(name: str, text: str | None, time_zone: str) -> datetime | None:
     if not 1970 < moment.year < 9999:
         raise InputError(f"{name} has the year {moment.year}; expected 1971 to 9998")
     return moment.astimezone(UTC).replace(microsecond=0)
+
+
+def _select_unconfirmed_detectors(history: SiteHistory, end: int) -> tuple[str, ...]:
+    """Return those in a shift, or else the implausible ones, or else those outside the envelope."""
+    shifted: set[str] = set()
+    deviating: set[str] = set()
+    for block in history.blocks:
+        health = block.get_health(end)
+        if health.get_shift_start() is not None:
+            shifted.update(block.detector_ids)
+        deviating.update(compress(block.detector_ids, health.get_deviation_starts() <= end))
+    selected = shifted or {*history.get_detector_flags(end).get("implausible", ())} or deviating
+    return tuple(key for key in history.detector_ids if key in selected)
+
+
+def _group_by_start(
+    history: SiteHistory, detector_ids: tuple[str, ...], end: int
+) -> dict[datetime, tuple[str, ...]]:
+    groups: dict[datetime, tuple[str, ...]] = {}
+    for block in history.blocks:
+        if own_ids := tuple(filter(block.has_detector, detector_ids)):
+            for start, names in _group_by_level_start(block, own_ids, end).items():
+                groups[start] = (*groups.get(start, ()), *names)
+    return groups
 
 
 def _group_by_level_start(

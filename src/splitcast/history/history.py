@@ -13,7 +13,7 @@ from splitcast.history.reports import ScreeningReport, Span, find_flag_start, fi
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause
 from splitcast.history.screening.closures import find_nearby_detectors
-from splitcast.history.screening.snapshot import decode_snapshot, encode_snapshot
+from splitcast.history.screening.snapshot import decode_snapshots, encode_snapshot
 from splitcast.region.manifest import Link
 from splitcast.schema.arrays import Booleans, Floats, Integers
 from splitcast.schema.quantities import Quantity
@@ -80,9 +80,9 @@ class History:
         """Merge block. NaN values, unknown detectors and rows before the window are ignored."""
         self.add_blocks([block])
 
-    def try_add_readings(self, block: ReadingBlock) -> bool:
-        """Like add_readings, but return False at once if another thread is writing."""
-        if not self._write_lock.acquire(blocking=False):
+    def try_add_readings(self, block: ReadingBlock, timeout_s: float = 0) -> bool:
+        """Like add_readings, but return False if another thread is writing for timeout_s."""
+        if not self._write_lock.acquire(timeout=timeout_s):
             return False
         try:
             self.add_readings(block)
@@ -189,17 +189,26 @@ class History:
             latest_row, self._health = self._readings.targets.latest_row, None
             self.latest_timestamp = latest_row * self.grid.interval_s if latest_row >= 0 else None
 
-    def export_snapshot(self) -> bytes | None:
-        """Return the results of screening, if a complete day has changed since the last call."""
-        with self._write_lock:
-            screener = self._readings.screener
-            if not screener.has_unsaved_days:
-                return None
-            return encode_snapshot(screener.create_snapshot(self.detector_ids))
+    @property
+    def has_unsaved_days(self) -> bool:
+        """Whether a complete day has changed since the last export_snapshot."""
+        return self._readings.screener.has_unsaved_days
 
-    def import_snapshot(self, content: bytes) -> None:
-        """Use an export_snapshot in the first add_blocks, as far as it fits the readings."""
-        self._readings.snapshot = decode_snapshot(content, self.detector_ids)
+    def export_snapshot(self, includes_saved: bool = False) -> bytes | None:
+        """Return the results of screening, if any. Without includes_saved, only new ones."""
+        if not (includes_saved or self.has_unsaved_days):
+            return None
+        with self._write_lock:
+            snapshot = self._readings.snapshot  # which a block without readings has not used
+            snapshot = snapshot or self._readings.screener.create_snapshot(self.detector_ids)
+        return encode_snapshot(snapshot) if snapshot.checkpoints else None
+
+    def import_snapshot(self, *contents: bytes) -> None:
+        """Use results of export_snapshot in the first screening, as far as they fit the readings.
+
+        Each detector gets the state of the one of contents that has it.
+        """
+        self._readings.snapshot = decode_snapshots(contents, self.detector_ids)
 
     def has_detector(self, detector_id: str) -> bool:
         """Return whether detector_id is an own detector, or an alias of one."""

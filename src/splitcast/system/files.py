@@ -4,7 +4,7 @@ import fcntl
 import os
 import tempfile
 import time
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import TypeVar
@@ -21,12 +21,12 @@ PRIVATE_MODE = 0o600
 Document = TypeVar("Document")
 
 
-def replace_file(path: Path, content: bytes, mode: int = PUBLIC_MODE) -> None:
+def replace_file(path: Path, content: bytes | Iterable[bytes], mode: int = PUBLIC_MODE) -> None:
     """Durably replace `path`: after a power loss it has either its old or its new content."""
     descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
     try:
         with open(descriptor, "wb") as file:
-            file.write(content)
+            file.writelines([content] if isinstance(content, bytes) else content)
             file.flush()
             os.fchmod(descriptor, mode)
             if os.geteuid() == 0:  # under sudo, the site's user must still be able to read it

@@ -1,132 +1,472 @@
-"""Keeps the in-memory history equal to the reading store, whichever process wrote to it."""
+"""Keeps each block of the history equal to the reading store, whichever process wrote to it.
 
+A change takes the cheapest of four ways, and costs only the blocks whose readings it changes:
+
+- The thread of a post adds its recent readings at once.
+- `load_changes` adds other readings. Old ones go to a copy of their block, which then replaces it.
+- A block is loaded from its file, and compared with the chunks that have changed since.
+- A block that has lost a reading, has no valid file or gets very many readings is built again.
+
+Only the first is limited to one post, and it waits for none of the others.
+"""
+
+import logging
 import threading
 import time
-from collections.abc import Callable, Iterator
-from contextlib import suppress
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from dataclasses import dataclass, field
+from functools import partial
+from itertools import takewhile
 
-from splitcast.errors import InputError
+from splitcast.errors import InputError, StorageError
 from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
+from splitcast.protocol.clock import compute_phase
 from splitcast.schema.readings import ReadingBlock
-from splitcast.schema.time_grid import DAY_S
+from splitcast.schema.time_grid import DAY_S, HOUR_S
 from splitcast.settings.annotations import read_annotations
 from splitcast.settings.site_configuration import SiteConfiguration
 from splitcast.storage.readings.changes import ChangePlanner
+from splitcast.storage.readings.chunks import CHUNK_INTERVALS, merge_blocks, select_times
 from splitcast.storage.readings.operations import Operation
+from splitcast.storage.readings.records import ChunkDigests
 from splitcast.storage.readings.store import ReadingStore
+from splitcast.worker.history_builder import build_blocks, run_builder_processes
+from splitcast.worker.history_file import HistoryFile, delete_other_files
+from splitcast.worker.history_reader import (
+    find_window_times,
+    get_loadable_end,
+    list_chunk_indexes,
+    read_settled_digests,
+    read_spans,
+)
 from splitcast.worker.screening_file import ScreeningFile
 
-# A later reading was stored under a wrong clock. It would move the window past the live feed.
-MAX_READING_LEAD_S = 900
 MAX_RECENT_AGE_S = 900  # screening resumes from a checkpoint at most a day before such a reading
+MAX_RECENT_ROW_COUNT = 64
+RECENT_TIMEOUT_S = 0.25  # for a block that is being copied or saved
+MAX_PENDING_VALUE_COUNT = 32_000_000  # of old readings; the blocks with more are built again
+MIN_PARALLEL_READING_COUNT = 20_000_000  # fewer take a few seconds in one process
+SAVE_PERIOD_S = 2 * HOUR_S  # of readings, which a restart must screen again
+MIN_SAVE_PERIOD_S = 60.0  # of the clock, for a replay
+LOADING_THREAD_COUNT = 4
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass
+class _BlockState:
+    file: HistoryFile
+    is_outdated: bool = False  # it must be built again
+    saved_timestamp: int | None = None  # its latest_timestamp at the last save
+    save_time: float = -MIN_SAVE_PERIOD_S  # monotonic
+
+
+@dataclass
+class _Locks:
+    """In the order in which they are taken. Loaders that share blocks share them too."""
+
+    building: threading.RLock = field(default_factory=threading.RLock)
+    changes: threading.RLock = field(default_factory=threading.RLock)
+    recent: threading.RLock = field(default_factory=threading.RLock)
+
+
+@dataclass
+class _Candidate:
+    """The readings that are to replace those of a block. No other thread uses them."""
+
+    block: History
+    history: History
+    digests: ChunkDigests
+    is_saved: bool
 
 
 class HistoryLoader:
-    """Owns a `History`, and the version of the reading store that it has. Thread-safe."""
+    """Owns a `SiteHistory`, its files, and the version of the store that it has. Thread-safe."""
 
-    def __init__(self, store: ReadingStore, create_history: Callable[[], History]) -> None:
-        self.history = create_history()
+    def __init__(
+        self, store: ReadingStore, history: SiteHistory, previous: "HistoryLoader | None" = None
+    ) -> None:
+        """The blocks that `history` shares with that of `previous` keep their readings."""
+        self.history = history
         self.future_timestamp: int | None = None  # of the newest reading, if it is not loaded
-        self._create_history = create_history
-        self._store = store
-        self._window_s = (self.history.parameters.history_days + 1) * DAY_S
-        self._rewrite_version = store.get_rewrite_version()
-        self._loaded_version = 0
-        self._loaded_end = 0
-        self._lock = threading.Lock()
+        self._store, self._state_directory = store, store.environment.directory.parent
+        self._screening_file = ScreeningFile(self._state_directory, store)
+        self._locks: _Locks = previous._locks if previous else _Locks()
+        self._states: dict[History, _BlockState] = {}
+        with self._locks.changes:
+            # Every loaded block has all changes up to _loaded_version, and no reading that was
+            # removed up to _rewrite_version. It has the chunks whose digests are still _digests.
+            self._rewrite_version: int = store.get_rewrite_version()
+            self._loaded_version: int = store.get_version()
+            self._loaded_end: int = get_loadable_end()
+            self._digests: ChunkDigests = read_settled_digests(store, self._find_times())
+            if previous and not previous._states.keys().isdisjoint(history.blocks):
+                self._rewrite_version, self._digests = previous._rewrite_version, previous._digests
+                self._loaded_version = previous._loaded_version
+                self._loaded_end = previous._loaded_end
+            self._find_future_timestamp()
+        self._recent_version = self._loaded_version  # load_recent_writes skips those up to it
+        self._applied_version = 0  # the last one that load_recent_writes has added completely
+        for block in history.blocks:
+            if not (state := previous and previous._states.get(block)):
+                state, block.is_loaded = (
+                    _BlockState(HistoryFile(self._state_directory, block)),
+                    False,
+                )
+            self._states[block], block.after_copy = state, partial(self._save_block, block)
+        if previous is None:
+            self._accept_restored_screening()
 
-    def load_changes(self, after_block: Callable[[], None] = lambda: None) -> None:
-        """Merge new and corrected readings into the history."""
-        with self._lock:
+    def load_recent_writes(self) -> bool:
+        """Add the recent readings that were posted to this process, unless that needs a wait.
+
+        Return whether the history now has the last write of this process.
+        """
+        if not self._locks.recent.acquire(timeout=RECENT_TIMEOUT_S):
+            return False
+        try:
+            written_version = self._store.written_version
+            for version in range(self._recent_version + 1, written_version + 1):
+                self._recent_version = version
+                if not ((write := self._store.get_write(version)) and self._add_if_recent(write)):
+                    continue
+                self._applied_version = version
+                if self._locks.changes.acquire(blocking=False):
+                    self._loaded_version += self._loaded_version == version - 1
+                    self._locks.changes.release()
+            return written_version == self._applied_version
+        finally:
+            self._locks.recent.release()
+
+    def load_changes(self) -> None:
+        """Merge new and corrected readings into the loaded blocks."""
+        with self._locks.changes:
             version, end = self._store.get_version(), get_loadable_end()
             if version == self._loaded_version and not self.future_timestamp:
                 return
-
-            def read_blocks() -> Iterator[ReadingBlock]:
-                for block in self._read_changes(version, end):
-                    yield block
-                    after_block()
-
-            self.history.add_blocks(read_blocks())
+            with self._locks.recent:
+                self.load_recent_writes()
+                # An earlier write must not replace what this pass loads.
+                self._recent_version = max(self._recent_version, version)
+            blocks = [block for block in self.history.blocks if block.is_loaded]
+            self._apply_changes(self._read_changes(blocks, self._loaded_version, version, end))
             self._loaded_version, self._loaded_end = version, end
-            newest = self._store.get_latest_timestamp() or 0
-            self.future_timestamp = newest if newest >= end else None
+            self._find_future_timestamp()
 
-    def load_recent_write(self) -> bool:
-        """Load the changes if they are one recent write and need no wait. Return whether it did."""
-        if not self._lock.acquire(blocking=False):
-            return False
-        try:
-            write, end = self._store.get_write(self._loaded_version + 1), get_loadable_end()
-            start = (self.history.latest_timestamp or 0) - MAX_RECENT_AGE_S
-            if (
-                not write
-                or write.get_first_timestamp() < start
-                or write.get_last_timestamp() >= end
-            ):
-                return False
-            is_added = self.history.try_add_readings(write.get_block())
-            self._loaded_version += is_added
-            return is_added
-        finally:
-            self._lock.release()
+    def load_first_blocks(self, after_span: Callable[[], object] = lambda: None) -> None:
+        """Load the blocks that need little time, and at least one. See `update_blocks`."""
+        with self._locks.building:
+            self._load_files(self._list_unloaded_blocks(), after_span)
+            blocks = [block for block in self.history.blocks if not block.is_loaded]
+            if self._is_large(blocks):
+                blocks = blocks[:1] if len(blocks) == len(self.history.blocks) else []
+            self._build_blocks(blocks, after_span)
 
-    def rebuild_if_outdated(self) -> None:
-        """Rebuild the history if it holds readings that were removed or excluded, or lie ahead.
+    def update_blocks(self) -> None:
+        """Load the remaining blocks, and build those again that are outdated. Posts do not wait.
 
-        Its profiles and screening then equal those of a restarted site. Posts are not delayed.
+        A block is outdated if it holds readings that were removed or excluded, or lie ahead. Its
+        profiles and screening then equal those of a site that has no history files.
         """
-        has_future_reading = (self.history.latest_timestamp or 0) >= get_loadable_end()
-        is_rewritten = self._store.get_rewrite_version() != self._rewrite_version
-        if is_rewritten or has_future_reading or self.history.needs_reload:
-            self.rebuild_history()
+        with self._locks.building:
+            self._load_files(self._list_unloaded_blocks(), self.load_changes)
+            rewrite_version = self._store.get_rewrite_version()
+            if rewrite_version != self._rewrite_version:
+                self._accept_restored_screening()
+                self._find_removed_readings()
+            blocks = [block for block in self.history.blocks if self._needs_build(block)]
+            if blocks:
+                with self._locks.changes:  # the clock may have been set back
+                    self._loaded_end = min(self._loaded_end, get_loadable_end())
+                    self._find_future_timestamp()
+            for block in blocks:
+                self._states[block].is_outdated = True
+                self._states[block].file.delete_files()
+            if self._is_large(blocks):
+                blocks = self._build_in_processes(blocks)
+            self._build_blocks(blocks, self.load_changes)
+            self._rewrite_version = rewrite_version
 
     def rebuild_history(self) -> None:
-        rebuilt = HistoryLoader(self._store, self._create_history)
-        rebuilt.history.set_annotations(self.history.annotations)
-        rebuilt.load_changes()
-        with self._lock:
-            rebuilt.load_changes()
-            self.history.replace_state(rebuilt.history)
-            self._rewrite_version = rebuilt._rewrite_version
-            self.future_timestamp = rebuilt.future_timestamp
-            self._loaded_version, self._loaded_end = rebuilt._loaded_version, rebuilt._loaded_end
+        """Build every block again, after the store and the screening file were replaced."""
+        with self._locks.building:
+            with self._locks.changes, self._locks.recent:
+                self._recent_version = self._loaded_version = self._store.get_version()
+                self._loaded_end = get_loadable_end()
+                self._find_future_timestamp()
+                for state in self._states.values():
+                    state.is_outdated = True
+            self.update_blocks()
+
+    def save_due_blocks(self) -> None:
+        """Save each block once per SAVE_PERIOD_S, and not at the same time as the others."""
+        if blocks := [block for block in self.history.blocks if self._is_save_due(block)]:
+            with self._locks.changes:
+                digests = read_settled_digests(self._store, self._find_times())
+                self.load_changes()
+                is_outdated = any(state.is_outdated for state in self._states.values())
+                if not is_outdated and self._store.get_rewrite_version() == self._rewrite_version:
+                    self._digests = digests
+            for block in blocks:
+                self._save_block(block)
+
+    def delete_unused_files(self) -> None:
+        with self._locks.building:
+            delete_other_files(self._state_directory, [item.file for item in self._states.values()])
 
     def plan_retention(self, retention_days: int) -> Iterator[Operation]:
         """Age is relative to the newest reading too, so that a wrong clock deletes nothing."""
         newest = min(self.history.latest_timestamp or 0, int(time.time()))
-        before = max(newest - max(retention_days * DAY_S, self._window_s), 0)
+        day_count = max(retention_days, self.history.parameters.history_days + 1)
         planner = ChangePlanner(self._store, len(self.history.detector_ids))
+        before = max(newest - day_count * DAY_S, 0)
         return planner.plan_retention(before, newest, planner.measure_recent_gaps(newest))
 
-    def _read_changes(self, version: int, end: int) -> Iterator[ReadingBlock]:
+    def _add_if_recent(self, write: ReadingBlock) -> bool:
+        timestamps = write.timestamps
+        if timestamps.item(-1) >= get_loadable_end() or len(timestamps) > MAX_RECENT_ROW_COUNT:
+            return False
+        is_complete = True
+        for block, part in self.history.split_readings(write):
+            if block.is_loaded:  # any other block will get it from the store
+                is_recent = timestamps.item(0) >= (block.latest_timestamp or 0) - MAX_RECENT_AGE_S
+                is_complete &= is_recent and block.try_add_readings(part, RECENT_TIMEOUT_S)
+        return is_complete
+
+    def _read_changes(
+        self, blocks: Sequence[History], after_version: int, version: int, end: int
+    ) -> Iterator[tuple[History, ReadingBlock]]:
+        """Yield at least the readings of `blocks` that the versions after the first one wrote."""
+        times = range(self._find_times(end).start, end)
         newest = self._store.get_latest_timestamp(end) or 0
-        start = max(newest - self._window_s, 0)
-        if version != self._loaded_version:
-            yield from self._store.read_blocks(start, self._loaded_version, end)
+        versions = range(after_version + 1, version + 1)
+        writes = list(takewhile(bool, map(self._store.get_write, versions)))
+        indexes: set[int] = set()
+        if len(writes) == version - after_version:
+            parts = defaultdict(list)
+            for write in filter(None, writes):
+                for block, part in self.history.split_readings(write):
+                    parts[block].append(select_times(part, times.start, end))
+            yield from ((block, merge_blocks(parts[block])) for block in blocks if block in parts)
+        else:
+            indexes.update(self._store.list_changed_indexes(after_version, times.start, end))
         if self.future_timestamp and newest >= self._loaded_end:  # the clock has caught up
-            yield from self._store.read_blocks(max(start, self._loaded_end), end=end)
+            start = max(self._loaded_end, times.start)
+            indexes.update(list_chunk_indexes(self._store, range(start, newest + 1)))
+        for _, span_parts in read_spans(self._store, blocks, indexes, times) if indexes else ():
+            yield from zip(blocks, span_parts, strict=True)
+
+    def _apply_changes(self, parts: Iterable[tuple[History, ReadingBlock]]) -> None:
+        """Add the readings within a day of a block's newest one at once, and the others last."""
+        pending: defaultdict[History, list[ReadingBlock]] = defaultdict(list)
+        latest_timestamps: dict[History, int] = {}
+        value_count = 0
+        for block, part in parts:
+            changes, _ = block.compare_readings(part)
+            if not len(changes.timestamps):
+                continue
+            first, last = changes.timestamps.item(0), changes.timestamps.item(-1)
+            latest = latest_timestamps.setdefault(block, block.latest_timestamp or first)
+            if latest - DAY_S <= first and last <= latest + DAY_S:
+                block.add_readings(changes)
+            elif value_count < MAX_PENDING_VALUE_COUNT:
+                pending[block].append(changes)
+                value_count += sum(array.size for array in changes.values.values())
+            else:
+                self._states[block].is_outdated = True
+        for block, items in pending.items():
+            if not self._states[block].is_outdated:
+                block.add_old_blocks(items)
+
+    def _compare_chunks(
+        self, digests: dict[History, ChunkDigests], after_span: Callable[[], object]
+    ) -> Iterator[tuple[History, ReadingBlock | None]]:
+        """Yield the stored readings that a history lacks, or None if it has one that is not stored.
+
+        Only the chunks that do not have the history's `digests` are read.
+        """
+        latest_timestamps = {history: history.latest_timestamp for history in digests}
+        times, span_s = self._find_times(), self._store.chunk_span_s
+        current = read_settled_digests(self._store, times).items()
+        all_indexes, indexes = {*list_chunk_indexes(self._store, times)}, {}
+        for history, latest in latest_timestamps.items():
+            if latest is None or latest in times:
+                equal_items = current & digests[history].items()
+                indexes[history] = all_indexes.difference(index for index, _ in equal_items)
+            else:
+                yield history, None
+        histories, union = list(indexes), set[int]().union(*indexes.values())
+        for span, parts in read_spans(self._store, histories, union, times):
+            span_indexes = range(span.start // span_s, (span.stop - 1) // span_s + 1)
+            for history, part in zip(histories, parts, strict=True):
+                if not indexes[history].isdisjoint(span_indexes):
+                    changes, has_extra = history.compare_readings(part, span)
+                    if has_extra:
+                        indexes[history].clear()
+                    yield history, None if has_extra else changes
+            after_span()
+
+    def _find_removed_readings(self) -> None:
+        def list_parts() -> Iterator[tuple[History, ReadingBlock]]:
+            blocks = [block for block in self.history.blocks if not self._needs_build(block)]
+            digests = dict.fromkeys(blocks, self._digests)
+            for block, changes in self._compare_chunks(digests, lambda: None):
+                if changes is None:
+                    self._states[block].is_outdated = True
+                else:
+                    yield block, changes
+
+        with self._locks.changes:
+            with self._locks.recent:
+                self._recent_version = max(self._recent_version, self._store.get_version())
+            self._apply_changes(list_parts())
+
+    def _load_files(self, blocks: Sequence[History], after_span: Callable[[], object]) -> None:
+        def load_file(block: History) -> _Candidate | None:
+            digests = self._states[block].file.load_readings(history := block.create_empty_copy())
+            return None if digests is None else _Candidate(block, history, digests, True)
+
+        if blocks:
+            with ThreadPoolExecutor(LOADING_THREAD_COUNT, "history-file") as executor:
+                candidates = list(filter(None, executor.map(load_file, blocks)))
+            self._adopt_candidates(candidates, after_span)
+
+    def _build_blocks(self, blocks: Sequence[History], after_span: Callable[[], object]) -> None:
+        built = build_blocks(self._store, self.history.detector_ids, blocks, after_span)
+        for block, (history, digests) in zip(blocks, built, strict=True):
+            self._states[block].file.delete_files()
+            self._adopt_candidates([_Candidate(block, history, digests, False)], after_span)
+
+    def _build_in_processes(self, blocks: list[History]) -> list[History]:
+        """Load each block when its file appears. Return those that still need to be built."""
+        waiting = set(blocks)
+        polls = run_builder_processes(self._state_directory, self.history.detector_ids, blocks)
+        with closing(polls):
+            for _ in polls:
+                self.load_changes()
+                ready = [block for block in waiting if self._states[block].file.index_path.exists()]
+                waiting.difference_update(ready)
+                self._load_files(ready, self.load_changes)
+        return [block for block in blocks if self._needs_build(block)]
+
+    def _adopt_candidates(
+        self, candidates: list[_Candidate], after_span: Callable[[], object]
+    ) -> None:
+        """Bring each candidate up to date, and give its readings to its block."""
+        version, valid = self._store.get_version(), {item.history: item for item in candidates}
+        for history, changes in self._compare_chunks(
+            {item.history: item.digests for item in candidates}, after_span
+        ):
+            if changes is None:
+                self._states[valid.pop(history).block].is_outdated = True
+            else:
+                history.add_unscreened_readings(changes)
+        for history, candidate in valid.items():
+            history.screen_readings()
+            history.set_nearby(candidate.block.nearby)
+            history.set_annotations(candidate.block.annotations)
+            after_span()
+        with self._locks.changes, self._locks.recent:
+            by_block = {item.block: item for item in valid.values()}
+            for block, part in self._read_changes(
+                list(by_block), version, self._store.get_version(), get_loadable_end()
+            ):
+                history = by_block[block].history
+                history.add_readings(history.compare_readings(part)[0])
+            for block, candidate in by_block.items():
+                block.replace_state(candidate.history)
+                self._states[block].is_outdated = False
+                self._states[block].saved_timestamp = block.latest_timestamp
+        for block, candidate in by_block.items():
+            if not candidate.is_saved:
+                self._save_block(block, candidate.digests)
+
+    def _save_block(self, block: History, digests: ChunkDigests | None = None) -> None:
+        """A block that cannot be saved stays in memory, and is built again at the next start."""
+        state = self._states[block]
+        if block.latest_timestamp is None or state.is_outdated:
+            return
+        state.saved_timestamp, state.save_time = block.latest_timestamp, time.monotonic()
+        try:
+            current = read_settled_digests(self._store, self._find_times())
+            state.file.save_readings(
+                block, dict(current.items() & (digests or self._digests).items())
+            )
+        except (OSError, StorageError) as error:
+            logger.warning("history file not saved", extra={"cause": str(error)})
+
+    def _is_save_due(self, block: History) -> bool:
+        state, latest = self._states[block], block.latest_timestamp
+        if latest is None or latest == state.saved_timestamp:
+            return False
+        offset_s = SAVE_PERIOD_S * compute_phase(state.file.index_path.name)
+        periods = {(x + offset_s) // SAVE_PERIOD_S for x in (latest, state.saved_timestamp or 0)}
+        return len(periods) > 1 and time.monotonic() >= state.save_time + MIN_SAVE_PERIOD_S
+
+    def _accept_restored_screening(self) -> None:
+        """What a restored screening file has learned replaces what the blocks have."""
+        if self._screening_file.has_restored_file():
+            for state in self._states.values():
+                state.is_outdated = True
+                state.file.delete_files()
+            self._screening_file.accept_restored_file()
+
+    def _needs_build(self, block: History) -> bool:
+        if not block.is_loaded or block.needs_reload or self._states[block].is_outdated:
+            return True
+        if (latest := block.latest_timestamp) is None:
+            return False
+        # The readings of a block that has been silent for a whole window have expired.
+        window_s = (block.parameters.history_days + 2) * DAY_S
+        newest = self._store.get_latest_timestamp(end := get_loadable_end()) or 0
+        return not newest - window_s <= latest < end
+
+    def _list_unloaded_blocks(self) -> list[History]:
+        return [x for x, state in self._states.items() if not (x.is_loaded or state.is_outdated)]
+
+    def _is_large(self, blocks: Sequence[History]) -> bool:
+        if len(blocks) < 2:
+            return False
+        row_count = CHUNK_INTERVALS * len(read_settled_digests(self._store, self._find_times()))
+        return row_count * sum(len(x.detector_ids) for x in blocks) >= MIN_PARALLEL_READING_COUNT
+
+    def _find_times(self, end: int | None = None) -> range:
+        day_count = self.history.parameters.history_days
+        return find_window_times(self._store, day_count, end or get_loadable_end())
+
+    def _find_future_timestamp(self) -> None:
+        newest = self._store.get_latest_timestamp() or 0
+        self.future_timestamp = newest if newest >= self._loaded_end else None
 
 
-def create_history_loader(configuration: SiteConfiguration, store: ReadingStore) -> HistoryLoader:
+def create_history_loader(
+    configuration: SiteConfiguration, store: ReadingStore, previous: HistoryLoader | None = None
+) -> HistoryLoader:
+    """Return a loader whose new blocks are not loaded yet, or `previous` if it has none."""
     manifest = configuration.manifest
+    history = SiteHistory(
+        manifest.parameters,
+        manifest.sites[configuration.site_id].detectors,
+        manifest.links,
+        configuration.history_aliases,
+        None,
+        previous.history.blocks if previous else (),
+    )
+    if previous:
+        old = previous.history
+        if (history.blocks, history.detector_ids) == (old.blocks, old.detector_ids):
+            return previous
+        history.set_annotations(old.annotations)
+    else:
+        ScreeningFile(configuration.state_directory, store).restore_annotations(history)
+    load_annotations(history, configuration)
+    return HistoryLoader(store, history, previous)
 
-    def create_history() -> History:
-        detector_ids = manifest.sites[configuration.site_id].detectors
-        history = History(
-            manifest.parameters, detector_ids, manifest.links, configuration.history_aliases
-        )
-        ScreeningFile(configuration.state_directory, store).restore_history(history)
-        load_annotations(history, configuration)
-        return history
 
-    return HistoryLoader(store, create_history)
-
-
-def load_annotations(history: History, configuration: SiteConfiguration) -> None:
+def load_annotations(history: SiteHistory, configuration: SiteConfiguration) -> None:
     with suppress(InputError):  # ScreeningMonitor reports it
         history.set_annotations(read_annotations(configuration.directory))
-
-
-def get_loadable_end() -> int:
-    return int(time.time()) + MAX_READING_LEAD_S

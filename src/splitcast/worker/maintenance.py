@@ -67,7 +67,7 @@ class Maintenance:
         backend, runtime = self._backend, self._runtime
         runtime.load_readings()
         backend.screening.apply_annotations()  # which may exclude readings
-        runtime.loader.rebuild_if_outdated()
+        runtime.update_history()
         backend.screening.observe_history(backend.get_origin())
         self._monitor.observe_disk()
         self._monitor.feed.observe_age(

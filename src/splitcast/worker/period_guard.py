@@ -15,7 +15,7 @@ from functools import partial
 import numpy as np
 
 from splitcast.errors import StorageError
-from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.ingest.samples.gaps import (
     MAX_FEED_CHANCE,
     MAX_TIMESTAMP,
@@ -49,7 +49,7 @@ class PeriodGuard:
 
     def __init__(
         self,
-        get_history: Callable[[], History],
+        get_history: Callable[[], SiteHistory],
         read_blocks: Callable[[int, int], Iterator[ReadingBlock]],
         update_annotations: Callable[[Callable[[bytes], bytes]], None],
     ) -> None:
@@ -83,7 +83,7 @@ class PeriodGuard:
         if coarser:
             self._apply_edit(history, partial(add_spans, contradiction="coarser", spans=coarser))
 
-    def _update_arrays(self, history: History) -> None:
+    def _update_arrays(self, history: SiteHistory) -> None:
         detector_count = len(history.detector_ids)
         if history.detector_ids != self._detector_ids:
             self._detector_ids, self._annotations = history.detector_ids, None
@@ -97,7 +97,7 @@ class PeriodGuard:
             for span in list_open_spans(annotations):
                 self._span_indexes[history.get_columns(span.detectors)] = annotations.index(span)
 
-    def _apply_edit(self, history: History, edit: Callable[[bytes], bytes]) -> None:
+    def _apply_edit(self, history: SiteHistory, edit: Callable[[bytes], bytes]) -> None:
         """Edit the annotations. In a read-only directory, that lasts until the next restart."""
         try:
             self._update_annotations(edit)
@@ -108,7 +108,7 @@ class PeriodGuard:
             history.set_annotations(decode_annotations(content))
 
     def _find_finer_spans(
-        self, history: History, detectors: Integers, times: Integers
+        self, history: SiteHistory, detectors: Integers, times: Integers
     ) -> dict[str, PeriodSpan]:
         """Return the detectors with many recent rows off the grid, in intervals with a reading."""
         interval_s = history.grid.interval_s
@@ -138,7 +138,7 @@ class PeriodGuard:
         return spans
 
     def _find_coarser_spans(
-        self, history: History, detectors: Integers, times: Integers
+        self, history: SiteHistory, detectors: Integers, times: Integers
     ) -> dict[str, PeriodSpan]:
         """Return the detectors whose oldest new row continues a coarser spacing of their readings.
 
@@ -169,7 +169,7 @@ class PeriodGuard:
 
     def _end_span(
         self,
-        history: History,
+        history: SiteHistory,
         span: Annotation,
         stated: list[int],
         unstated: list[int],
@@ -196,7 +196,7 @@ class PeriodGuard:
             self._apply_edit(history, partial(end_spans, detector_ids=keys, end=int(end)))
 
     def _read_times(
-        self, history: History, columns: list[int], start: int, end: int
+        self, history: SiteHistory, columns: list[int], start: int, end: int
     ) -> dict[int, Integers]:
         """Return, by column, the times at which the store has the target from `start` to `end`."""
         batches = {column: [np.empty(0, np.int64)] for column in columns}
@@ -210,7 +210,7 @@ class PeriodGuard:
         return {column: np.concatenate(batch) for column, batch in batches.items()}
 
 
-def list_period_problems(history: History) -> Iterator[Problem]:
+def list_period_problems(history: SiteHistory) -> Iterator[Problem]:
     """Describe the spans that the history omits, as long as they reach into its window."""
     window_start = (history.latest_timestamp or 0) - history.parameters.history_days * DAY_S
     spans = list_open_spans(history.annotations) or [
@@ -242,7 +242,7 @@ def list_period_problems(history: History) -> Iterator[Problem]:
     yield Problem("wrong_period", "warning", message, remedy)
 
 
-def _create_span(history: History, column: int, first_row: int, last_row: int) -> PeriodSpan:
+def _create_span(history: SiteHistory, column: int, first_row: int, last_row: int) -> PeriodSpan:
     """Return an open span, or for a backfill one that ends at the detector's next reading."""
     interval_s = history.grid.interval_s
     rows = range(last_row + 1, max(last_row, (history.latest_timestamp or 0) // interval_s) + 1)
@@ -256,7 +256,7 @@ def _has_adjacent_end(times: Integers, interval_s: int) -> bool:
     return int(np.count_nonzero(gaps == interval_s)) == MIN_ADJACENT_ROW_COUNT - 1
 
 
-def _select_regular_columns(history: History, columns: Integers, row: int) -> Integers:
+def _select_regular_columns(history: SiteHistory, columns: Integers, row: int) -> Integers:
     """Return those `columns` whose last gaps before `row` have a common factor."""
     is_present = history.find_readings(row - np.arange(1, SEARCH_ROW_COUNT + 1), columns[:, None])
     factors = np.zeros_like(columns)
@@ -267,7 +267,7 @@ def _select_regular_columns(history: History, columns: Integers, row: int) -> In
     return columns[factors > 1]
 
 
-def _find_coarse_row(history: History, column: int, row: int, row_count: int) -> int | None:
+def _find_coarse_row(history: SiteHistory, column: int, row: int, row_count: int) -> int | None:
     """Return the first of the too regularly spaced readings that lead up to `row`, if any."""
     is_present = history.find_readings(range(row - row_count, row), column)[::-1]
     ages = np.flatnonzero(is_present) + 1

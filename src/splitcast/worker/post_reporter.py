@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 
 from splitcast.errors import SplitcastError
-from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.ingest.service import Submission, SubmissionObserver
 from splitcast.ipc.channel import Channel
 from splitcast.ipc.interfaces import PostObserver, ServerInterface
@@ -21,7 +21,7 @@ class PostReporter(SubmissionObserver):
     """The observer of a worker's ReadingService. The server keeps the counters and problems."""
 
     def __init__(
-        self, channel: Channel, period_guard: PeriodGuard, get_history: Callable[[], History]
+        self, channel: Channel, period_guard: PeriodGuard, get_history: Callable[[], SiteHistory]
     ) -> None:
         self._channel, self._period_guard, self._get_history = channel, period_guard, get_history
 

@@ -51,8 +51,8 @@ def _get_engine_settings(configuration: SiteConfiguration) -> tuple[object, ...]
 
 
 def _get_history_settings(manifest: Manifest, site_id: str) -> tuple[object, ...]:
-    """Return the parts of `manifest` whose change requires a new history."""
-    return manifest.parameters, manifest.sites[site_id].detectors
+    """Return the parts of `manifest` whose change requires work on the history."""
+    return manifest.parameters, manifest.sites[site_id].detectors, manifest.links
 
 
 def _build_engine_options(configuration: SiteConfiguration, epoch: int) -> EngineOptions:
@@ -92,6 +92,7 @@ class SiteRuntime:
         self._next_loader: tuple[tuple[object, ...], Future[HistoryLoader]] | None = None
         # A replaced history is served until the new engine has published a step.
         self._serving_loader = self.loader = create_history_loader(configuration, self._readings)
+        self._cleaned_loader: HistoryLoader | None = None
         self.detector_flags: dict[str, list[str]] = {}  # of a recently served forecast
         self.commit_cpu_wait_s = 0.0  # the part of the commits' time that is not the disk's
         self.recorder = ForecastRecorder(configuration)
@@ -105,7 +106,7 @@ class SiteRuntime:
         network = PeerNetwork(self.engine, listener, configuration) if listener else None
         self.network = network
         # Handshakes advance during the load, so that it overlaps the recovery's listening time.
-        self.loader.load_changes(
+        self.loader.load_first_blocks(
             lambda: network.poll_connections(read_monotonic()) if network else None
         )
         # A live site scores mid-minute: its readings have arrived, and the ingest peak is over.
@@ -156,8 +157,9 @@ class SiteRuntime:
             loader = future.result()
             loader.load_changes()
             load_annotations(loader.history, configuration)
-        loader.history.set_links(manifest.links)
-        engine = previous.create_successor(manifest, loader.history, options, read_instant())
+        engine = previous.create_successor(
+            manifest, loader.history.blocks[0], options, read_instant()
+        )
         if self.network:
             self.network.replace_engine(engine, configuration)
         self.engine, self.loader = engine, loader
@@ -170,8 +172,17 @@ class SiteRuntime:
         for loader in {self._serving_loader, self.loader}:
             loader.load_changes()
 
-    def load_recent_write(self) -> bool:
-        return self._serving_loader is self.loader and self.loader.load_recent_write()
+    def load_recent_writes(self) -> bool:
+        return False not in {x.load_recent_writes() for x in {self._serving_loader, self.loader}}
+
+    def update_history(self) -> None:
+        """Load, build and save the blocks that need it. It may take long."""
+        loader, next_loader = self.loader, self._next_loader
+        loader.update_blocks()
+        loader.save_due_blocks()
+        if next_loader is None and loader is not self._cleaned_loader:
+            self._cleaned_loader = loader
+            loader.delete_unused_files()
 
     def get_forecast(self) -> Forecast | None:
         return self.engine.serving_publisher.get_forecast(read_monotonic(), time.time())
@@ -225,15 +236,18 @@ class SiteRuntime:
         return status
 
     def _load_history(self, configuration: SiteConfiguration) -> HistoryLoader:
-        loader = create_history_loader(configuration, self._readings)
-        loader.load_changes()
+        """Only the blocks whose detectors or links have changed are screened again."""
+        loader = create_history_loader(configuration, self._readings, self.loader)
+        if loader is not self.loader:
+            loader.update_blocks()
+        loader.history.set_links(configuration.manifest.links)
         return loader
 
     def _create_engine(self, configuration: SiteConfiguration, epoch: int) -> Engine:
         engine = Engine(
             configuration.manifest,
             configuration.site_id,
-            self.loader.history,
+            self.loader.history.blocks[0],
             _build_engine_options(configuration, epoch),
             self._checkpoints.load(),
             create_incarnation(configuration.directory, epoch),

@@ -1,21 +1,32 @@
-"""state/screening.msgpack: the history's snapshot of screening.
+"""state/screening.msgpack: a snapshot of the screening of each block.
 
 A copy of any age is valid, because the history checks it against the readings. If it is missing or
 damaged, the window is screened from its start, without what expired readings have taught.
+After MAGIC, each block has an ENTRY_HEADER, its detector ids, a checksum and its snapshot. A file
+of 0.6.0 or earlier is one checksum and the snapshot of the whole site.
 
 state/annotations.toml has the annotations in force, for a start with an invalid edit of their file.
 """
 
 import logging
-from collections.abc import Sequence
+import os
+import struct
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import BinaryIO
 
 import xxhash
+from msgspec import DecodeError, msgpack
 
 from splitcast.errors import InputError
 from splitcast.history.history import History
-from splitcast.history.screening.snapshot import add_envelopes, migrate_snapshot
+from splitcast.history.screening.snapshot import (
+    add_envelopes,
+    find_source_columns,
+    migrate_snapshot,
+)
+from splitcast.history.site_history import SiteHistory
 from splitcast.protocol.clock import compute_phase
 from splitcast.schema.time_grid import DAY_S
 from splitcast.settings.annotations import (
@@ -30,6 +41,11 @@ from splitcast.system.files import PRIVATE_MODE, replace_file
 SCREENING_FILE = "screening.msgpack"
 SCREENING_VERSION = 7  # raise it, with a migration, when a rule or the snapshot's layout changes
 CHECKSUM_SIZE = 8
+MAGIC = b"splitcast blocks"
+ENTRY_HEADER = struct.Struct(
+    "<QQ"
+)  # the size of the ids, and that of the checksum and the snapshot
+BLOCK_PERIOD_S = 600  # between two saves within a day, for each block but the first
 # After midnight UTC, so that late readings are in, and colocated sites do not write together.
 MIN_DELAY_S, DELAY_RANGE_S = 900, 2400
 
@@ -37,31 +53,39 @@ logger = logging.getLogger(__name__)
 
 
 class ScreeningFile:
-    """Saves a history's snapshot once a day, and restores one of any release at a start."""
+    """Saves the blocks' snapshots once a day, and restores those of any release."""
 
     def __init__(self, state_directory: Path, store: ReadingStore) -> None:
         self._path, self._store = state_directory / SCREENING_FILE, store
+        self._restored_path = state_directory / RESTORED_SCREENING_FILE
         self._delay_s = MIN_DELAY_S + DELAY_RANGE_S * compute_phase(str(state_directory))
-        self._has_saved = False
+        self._saved_timestamp: int | None = None  # the latest reading at the last save
 
-    def restore_history(self, history: History) -> None:
-        """Call it before history gets a reading."""
+    def has_restored_file(self) -> bool:
+        return self._restored_path.exists()
+
+    def accept_restored_file(self) -> None:
+        """Replace the file by that of a restored backup."""
+        with suppress(OSError):
+            self._restored_path.replace(self._path)
+
+    def restore_annotations(self, history: SiteHistory) -> None:
         with suppress(InputError):
             history.set_annotations(read_annotations(self._path.parent))
-        with suppress(OSError):
-            self._path.with_name(RESTORED_SCREENING_FILE).replace(self._path)
-        try:
-            content = self._path.read_bytes()
-        except OSError:
-            return
-        checksum, snapshot = content[:CHECKSUM_SIZE], content[CHECKSUM_SIZE:]
-        if checksum == self._compute_checksum(history, snapshot):
-            history.import_snapshot(snapshot)
-        elif checksum == self._compute_checksum(history, snapshot, 6):
-            history.import_snapshot(add_envelopes(snapshot, history.grid))
-        elif checksum in self._list_former_checksums(history, snapshot):
-            snapshot = migrate_snapshot(snapshot, history.detector_ids)
-            history.import_snapshot(add_envelopes(snapshot, history.grid))
+
+    def restore_snapshots(self, blocks: Sequence[History], site_ids: tuple[str, ...]) -> None:
+        """Call it before any of blocks gets a reading. site_ids are the detectors of all blocks."""
+        with suppress(OSError), self._path.open("rb") as file:
+            entries = _list_entries(file)
+            for block in blocks:
+                snapshots = []
+                for detector_ids, offset, size in entries:
+                    keys = block.detector_ids
+                    if not detector_ids or find_source_columns(detector_ids, keys).max() >= 0:
+                        file.seek(offset)
+                        snapshots.append(self._verify_snapshot(block, site_ids, file.read(size)))
+                if any(snapshots):
+                    block.import_snapshot(*filter(None, snapshots))
 
     def save_annotations(self, annotations: Sequence[Annotation]) -> None:
         path = self._path.with_name(ANNOTATIONS_FILE)
@@ -73,15 +97,45 @@ class ScreeningFile:
         except OSError as error:
             logger.warning("copy of the annotations not saved", extra={"cause": str(error)})
 
-    def save_if_changed(self, history: History) -> None:
-        is_due = (history.latest_timestamp or 0) % DAY_S >= self._delay_s or not self._has_saved
-        if is_due and (snapshot := history.export_snapshot()):
+    def save_if_changed(self, history: SiteHistory) -> None:
+        """Write a new day after a delay, and corrections of earlier days at a bounded rate."""
+        blocks, latest, saved = history.blocks, history.latest_timestamp or 0, self._saved_timestamp
+        if not all(block.is_loaded for block in blocks):
+            return
+        is_due = any(block.has_unsaved_days for block in blocks)
+        if saved is None:  # the blocks' own files may have outlasted this one
+            is_due |= latest > 0 and not self._path.exists()
+        else:
+            is_new_day = (latest - self._delay_s) // DAY_S != (saved - self._delay_s) // DAY_S
+            is_due &= latest % DAY_S >= self._delay_s
+            is_due &= is_new_day or abs(latest - saved) >= (len(blocks) - 1) * BLOCK_PERIOD_S
+        if is_due:
             try:
-                content = self._compute_checksum(history, snapshot) + snapshot
-                replace_file(self._path, content, PRIVATE_MODE)
-                self._has_saved = True
+                replace_file(self._path, self._encode_entries(blocks), PRIVATE_MODE)
+                self._saved_timestamp = latest
             except OSError as error:
                 logger.warning("screening snapshot not saved", extra={"cause": str(error)})
+
+    def _encode_entries(self, blocks: Sequence[History]) -> Iterator[bytes]:
+        yield MAGIC
+        for block in blocks:
+            if snapshot := block.export_snapshot(includes_saved=True):
+                encoded_ids = msgpack.encode(block.detector_ids)
+                yield ENTRY_HEADER.pack(len(encoded_ids), CHECKSUM_SIZE + len(snapshot))
+                yield from (encoded_ids, self._compute_checksum(block, snapshot), snapshot)
+
+    def _verify_snapshot(
+        self, block: History, site_ids: tuple[str, ...], content: bytes
+    ) -> bytes | None:
+        """Return the snapshot in the current version, or None if content is damaged."""
+        checksum, snapshot = content[:CHECKSUM_SIZE], content[CHECKSUM_SIZE:]
+        if checksum == self._compute_checksum(block, snapshot):
+            return snapshot
+        if checksum == self._compute_checksum(block, snapshot, 6):
+            return add_envelopes(snapshot, block.grid)
+        if checksum in self._list_former_checksums(block, site_ids, snapshot):
+            return add_envelopes(migrate_snapshot(snapshot, site_ids), block.grid)
+        return None
 
     def _compute_checksum(
         self, history: History, snapshot: bytes, version: int = SCREENING_VERSION
@@ -89,13 +143,35 @@ class ScreeningFile:
         scope = version, history.parameters.target, history.parameters.interval_s
         return xxhash.xxh3_64_digest(repr(scope).encode() + snapshot)
 
-    def _list_former_checksums(self, history: History, snapshot: bytes) -> list[bytes]:
+    def _list_former_checksums(
+        self, history: History, site_ids: tuple[str, ...], snapshot: bytes
+    ) -> list[bytes]:
         """Those include the store's rewrite version, which a later rewrite changes."""
         store = self._store
         rewrite_versions = {0, store.get_legacy_rewrite_version(), store.get_rewrite_version()}
-        scope = history.parameters.target, history.parameters.interval_s, history.detector_ids
+        scope = history.parameters.target, history.parameters.interval_s, site_ids
         return [
             xxhash.xxh3_64_digest(repr((version, rewrite_version, scope)).encode() + snapshot)
             for version in (4, 5)
             for rewrite_version in rewrite_versions
         ]
+
+
+def _list_entries(file: BinaryIO) -> list[tuple[tuple[str, ...], int, int]]:
+    """Return each block's ids, and the offset and size of its checksum and snapshot.
+
+    The one entry of a former file has no ids. A damaged header ends the list.
+    """
+    file_size = os.fstat(file.fileno()).st_size
+    if file.read(len(MAGIC)) != MAGIC:
+        return [((), 0, file_size)]
+    entries = []
+    with suppress(struct.error, DecodeError, UnicodeError):
+        while True:
+            ids_size, size = ENTRY_HEADER.unpack(file.read(ENTRY_HEADER.size))
+            if file.tell() + ids_size + size > file_size:
+                break
+            detector_ids = msgpack.decode(file.read(ids_size), type=tuple[str, ...])
+            entries.append((detector_ids, file.tell(), size))
+            file.seek(size, os.SEEK_CUR)
+    return entries

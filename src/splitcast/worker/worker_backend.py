@@ -10,7 +10,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.http.request_parser import Request
 from splitcast.ingest.service import ReadingService
 from splitcast.ipc.channel import Channel
@@ -56,6 +56,7 @@ class WorkerBackend:
         screening_file = ScreeningFile(configuration.state_directory, readings)
         self.screening = ScreeningMonitor(configuration.directory, screening_file, self.get_history)
         self._loading_thread = futures.ThreadPoolExecutor(1, "loading")
+        self._recent_thread = futures.ThreadPoolExecutor(1, "recent")  # which waits for no load
         observer = PostReporter(channel, period_guard, self.get_history)
         self.reading_service = ReadingService(
             readings, self.apply_operation, self.preview_operation, observer
@@ -69,7 +70,7 @@ class WorkerBackend:
         with nullcontext() if is_short else self.switch_interval.shorten_for_job():
             return answer_worker_request(self, request)
 
-    def get_history(self) -> History:
+    def get_history(self) -> SiteHistory:
         return self._runtime.loader.history
 
     def read_blocks(self, start: int, end: int) -> Iterator[ReadingBlock]:
@@ -97,7 +98,7 @@ class WorkerBackend:
         if result is None:  # replicated commands wait for their round trips concurrently
             result = self.writer.apply_operation(operation, _JOB_ID.get())
         _JOB_ID.set(0)
-        if not self._runtime.load_recent_write():
+        if not self._runtime.load_recent_writes():
             # The loader may be busy with an import, and the readings are durable without it.
             futures.wait([self._loading_thread.submit(self._runtime.load_readings)], LOAD_TIMEOUT_S)
         return result
@@ -105,11 +106,11 @@ class WorkerBackend:
     def start_loading(self) -> None:
         """The trainer's forecasts need the readings that another replica has confirmed."""
         if self._runtime.network:
-            self._loading_thread.submit(self._load_changes)
+            self._recent_thread.submit(self._load_changes)
 
     def _load_changes(self) -> None:
-        if not self._runtime.load_recent_write():
-            self._runtime.load_readings()
+        if not self._runtime.load_recent_writes():
+            self._loading_thread.submit(self._runtime.load_readings)
 
     def _add_aliases(self, operation: Operation) -> Operation:
         """A post gets those of its own detectors only, which keeps a small one small."""

@@ -335,7 +335,7 @@ def test_series_keeps_its_verdicts_after_the_window_has_moved_on(api):
 
     api.backend.read_blocks = read_blocks
     api.backend.history.set_annotations([closure])
-    api.backend.history.add_blocks(read_blocks(0, ORIGIN))
+    api.backend.history.blocks[0].add_blocks(read_blocks(0, ORIGIN))
     target = f"/v1/series?detector=a&start={day_start}&end={day_start + 86400}"
     expected = get_json(api, target, OPERATOR_TOKEN)
     assert [cause for *_, cause in expected["suspect_spans"]] == ["excess", "stuck", "dead"]
@@ -375,7 +375,7 @@ def get_old_actuals(api, rates):
         yield ReadingBlock(OLD_TIMES[rows], DETECTOR_IDS, {"flow": flows[rows]})
 
     api.backend.read_blocks = read_blocks
-    api.backend.history.add_blocks(read_blocks(0, ORIGIN))
+    api.backend.history.blocks[0].add_blocks(read_blocks(0, ORIGIN))
     target = f"/v1/series?detector=a&start={OLD_DAY + 900}&end={OLD_DAY + 86400}"
     return dict(get_json(api, target, OPERATOR_TOKEN)["actual"])
 

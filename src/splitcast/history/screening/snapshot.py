@@ -4,6 +4,8 @@ They save screening the window again. The oldest checkpoint and the summaries be
 carryover, which cannot be computed from the window.
 """
 
+from collections.abc import Sequence
+from dataclasses import fields, is_dataclass, replace
 from typing import Any
 
 import msgspec
@@ -17,7 +19,7 @@ from splitcast.history.screening.envelope import MIN_DAY_COUNT, create_envelope
 from splitcast.history.screening.reference import Statistics
 from splitcast.history.screening.shifts import LevelState, Shift
 from splitcast.history.screening.state import ScreeningState, select_state_columns
-from splitcast.schema.arrays import Floats, Integers, select_columns
+from splitcast.schema.arrays import Booleans, Floats, Integers, select_columns
 from splitcast.schema.time_grid import DAY_S, HOUR_S, TimeGrid
 
 
@@ -43,17 +45,34 @@ def encode_snapshot(snapshot: Snapshot) -> bytes:
     return msgspec.msgpack.encode(snapshot, enc_hook=encode_array)
 
 
-def decode_snapshot(content: bytes, detector_ids: tuple[str, ...]) -> Snapshot:
-    """Return the snapshot with the columns of detector_ids, which may differ from its own."""
+def decode_snapshots(contents: Sequence[bytes], detector_ids: tuple[str, ...]) -> Snapshot:
+    """Return one snapshot with the columns of detector_ids, which may differ from their own.
 
-    def decode_array(_: type, fields: Any) -> object:
-        dtype, shape, data = fields
+    The state of the whole block, such as a shift, is that of the content with the most detectors.
+    """
+
+    def decode_array(_: type, items: Any) -> object:
+        dtype, shape, data = items
         return np.frombuffer(data, dtype).reshape(shape)
 
-    snapshot = msgspec.msgpack.decode(content, type=Snapshot, dec_hook=decode_array)
-    if snapshot.detector_ids == detector_ids:
-        return snapshot
-    return _select_detectors(snapshot, detector_ids)
+    parts = []
+    for content in contents:
+        snapshot = msgspec.msgpack.decode(content, type=Snapshot, dec_hook=decode_array)
+        if snapshot.detector_ids == detector_ids:
+            return snapshot
+        sources = find_source_columns(snapshot.detector_ids, detector_ids)
+        parts.append((_select_detectors(snapshot, detector_ids, sources), sources >= 0))
+    (merged, _), *others = sorted(parts, key=lambda item: -item[1].sum())
+    for other, is_taken in others:
+        _copy_columns(merged, other, is_taken)
+    return merged
+
+
+def find_source_columns(source_ids: Sequence[str], detector_ids: Sequence[str]) -> Integers:
+    """Return the index in source_ids of each of detector_ids, or -1."""
+    columns = {name: column for column, name in enumerate(source_ids)}
+    # `site update --qualify-ids` renames ID to SITE/ID.
+    return np.array([columns.get(x, columns.get(x.partition("/")[2], -1)) for x in detector_ids])
 
 
 def migrate_snapshot(content: bytes, detector_ids: tuple[str, ...]) -> bytes:
@@ -109,15 +128,44 @@ def add_envelopes(content: bytes, grid: TimeGrid) -> bytes:
     return encode_snapshot(snapshot)
 
 
-def _select_detectors(snapshot: Snapshot, detector_ids: tuple[str, ...]) -> Snapshot:
-    columns = {name: column for column, name in enumerate(snapshot.detector_ids)}
-    # `site update --qualify-ids` renames ID to SITE/ID.
-    sources = np.array([columns.get(x, columns.get(x.partition("/")[2], -1)) for x in detector_ids])
-    destinations = np.full(len(columns), -1)
+def _copy_columns(target: Snapshot, source: Snapshot, is_taken: Booleans) -> None:
+    """Give target the columns is_taken [D] of source. Both have the same detector_ids."""
+
+    def select_values(own: Any, other: Any) -> Any:
+        if isinstance(own, np.ndarray):
+            return np.where(is_taken, other, own)
+        if isinstance(own, LevelState) or type(own) is not type(other):
+            return other if own is None else own
+        if is_dataclass(own) and not isinstance(own, type):
+            names = [field.name for field in fields(own)]
+            return replace(
+                own, **{x: select_values(getattr(own, x), getattr(other, x)) for x in names}
+            )
+        return type(own)(*map(select_values, own, other)) if hasattr(own, "_fields") else own
+
+    for row, state in target.checkpoints.items():
+        # A block whose feed is later or has stopped has checkpoints of other days.
+        nearest_row = min(source.checkpoints, key=lambda other_row: abs(other_row - row))
+        target.checkpoints[row] = select_values(state, source.checkpoints[nearest_row])
+    for day, summary in source.summaries.items():
+        own = target.summaries.get(day, np.full_like(summary, np.nan))
+        target.summaries[day] = select_values(own, summary)
+    target.summaries = dict(sorted(target.summaries.items()))
+    for number in target.days.keys() & source.days.keys():
+        days = target.days[number], source.days[number]
+        indices, causes = np.hstack([x.indices for x in days]), np.hstack([x.causes for x in days])
+        target.days[number] = Day(0, indices, causes)
+
+
+def _select_detectors(
+    snapshot: Snapshot, detector_ids: tuple[str, ...], sources: Integers
+) -> Snapshot:
+    width = len(snapshot.detector_ids)
+    destinations = np.full(width, -1)
     destinations[sources[sources >= 0]] = np.flatnonzero(sources >= 0)
     days = {}
     for number, day in snapshot.days.items():
-        rows, old_columns = np.divmod(day.indices, len(columns))
+        rows, old_columns = np.divmod(day.indices, width)
         indices = rows * len(sources) + destinations[old_columns]
         is_kept = destinations[old_columns] >= 0
         days[number] = Day(0, indices[is_kept], day.causes[is_kept])

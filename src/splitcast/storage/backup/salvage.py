@@ -7,6 +7,7 @@ import os
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from itertools import compress
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -29,6 +30,7 @@ from splitcast.storage.readings.operations import (
     RequestRecord,
 )
 from splitcast.storage.readings.records import (
+    Appendix,
     Metadata,
     PulledValues,
     Records,
@@ -44,6 +46,7 @@ INDEX_KEY_SIZE, PAIR_KEY_SIZE = 1 + keys.INTEGER_SIZE, 1 + 2 * keys.INTEGER_SIZE
 MAX_TIMESTAMP = 1 << 33  # a key with a later time is damaged
 _RECORD_TYPES = (
     PulledValues,
+    Appendix,
     Chunk,
     StoredLayers,
     Revision,
@@ -138,7 +141,8 @@ class _Salvage:
         self._live_version, self._live_stamp = max(live_orders, default=(float("inf"),) * 2)
         default = Metadata(keys.FORMAT_VERSION, target.interval_s, 0)
         self._metadata = self._read_newest(self._candidates[keys.METADATA_KEY], Metadata) or default
-        chunks = (max(self._candidates[key]) for key in self._list_keys(keys.CHUNK_PREFIX))
+        chunk_keys = *self._list_keys(keys.CHUNK_PREFIX), *self._list_keys(keys.APPENDIX_PREFIX)
+        chunks = (max(self._candidates[key]) for key in chunk_keys)
         self.version = int(max([self._metadata.version, *(item.order[0] for item in chunks)]))
         for index in [key for key, version in self.versions.items() if version > self.version]:
             del self.versions[index]  # its key is damaged
@@ -167,12 +171,15 @@ class _Salvage:
         revision_keys = defaultdict(list)
         for key in self._list_keys(keys.REVISION_PREFIX):
             revision_keys[decode_integer(key[1:])].append(key)
+        appendix_keys = defaultdict(list)
+        for key in self._list_keys(keys.APPENDIX_PREFIX):
+            appendix_keys[decode_integer(key[1:])].append(key)
         content_keys = (key for prefix in keys.CONTENT_PREFIXES for key in self._list_keys(prefix))
         indexes = sorted({*self.versions, *(decode_integer(key[1:]) for key in content_keys)})
         for offset in range(0, len(indexes), MAX_CHUNKS_PER_TRANSACTION):
             with self._target.open_records(is_read_only=False) as records:
                 for index in indexes[offset : offset + MAX_CHUNKS_PER_TRANSACTION]:
-                    layers = self._recover_layers(records, index)
+                    layers = self._recover_appended_layers(records, index, appendix_keys[index])
                     chunk = compute_readings(layers, records.interval_s)
                     for parts, period_s in legacy_parts[index]:
                         layers += migration.convert_parts(
@@ -201,9 +208,32 @@ class _Salvage:
                 for layer in revision.layers:
                     _register_layer(records, layer)
 
-    def _recover_layers(self, records: Records, index: int) -> list[Layer]:
-        """An older copy of a corrupt chunk is used unless readings were removed since."""
+    def _recover_appended_layers(
+        self, records: Records, index: int, appendix_keys: list[bytes]
+    ) -> list[Layer]:
+        """Return the layers of a chunk with its intact appendices. A missing one is a loss."""
         version = self.versions.get(index)
+        bases = self._candidates[get_key(keys.CHUNK_PREFIX, index)]
+        newest_base = max((item.order[0] for item in bases), default=0)
+        appendices, is_current = list[Appendix](), list[bool]()
+        for key in sorted(appendix_keys, key=lambda key: key[PAIR_KEY_SIZE:]):
+            copies = self._candidates[key]
+            if (order := copies[0].order[0]) > newest_base:  # a later base contains it
+                appendices.append(self._read_newest(copies, Appendix))
+                is_live = any(item.is_live for item in copies)
+                is_current.append(is_live or order == version or order > self._live_version)
+        if not (current := list(compress(appendices, is_current))):
+            return self._recover_layers(records, index, version)
+        base_version, last_version = current[-1].base_version, current[-1].content.version
+        layers = self._recover_layers(records, index, base_version)
+        own = [item for item in appendices if item.base_version == base_version]
+        own = [item for item in own if item.content.version <= last_version]
+        if len(own) <= current[-1].position or last_version < (version or 0):
+            self.lost_indexes.add(index)
+        return [*layers, *(Layer("", item.content) for item in own)]
+
+    def _recover_layers(self, records: Records, index: int, version: int | None) -> list[Layer]:
+        """An older copy of a corrupt chunk is used unless readings were removed since."""
         is_expected = version is not None or index in self.lost_indexes
         candidates = [
             item
@@ -266,7 +296,8 @@ class _Salvage:
     def _add_value(self, value: ScannedValue) -> None:
         key, prefix = value.key, value.key[:1]
         saved = self._read_saved_payload(value) if value.payload is None and value.is_live else b""
-        if payload := value.payload or saved:
+        payload = value.payload or saved
+        if payload and not (prefix == keys.VERSION_PREFIX and len(payload) == CHECKSUM_SIZE):
             if identity := self._identify_record(key, payload):
                 candidate = _Candidate(
                     identity[1], value.is_live, value.offset, len(payload), saved
@@ -309,6 +340,8 @@ class _Salvage:
             case Chunk():
                 index = record.get_first_timestamp() // self._target.chunk_span_s
                 return get_key(keys.CHUNK_PREFIX, index), (record.version,)
+            case Appendix():
+                return record.get_key(), (record.content.version,)
             case StoredLayers(chunk_index=int(index)):
                 return get_key(keys.LAYERS_PREFIX, index), (record.stamp,)
             case StoredLayers() if len(key) == INDEX_KEY_SIZE:

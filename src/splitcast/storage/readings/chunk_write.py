@@ -47,10 +47,14 @@ class ChunkWrite:
     revision. An undo, a redo and a finalization call `transform_layers`, which reads all of them.
     """
 
-    def __init__(self, records: Records, index: int, aliases: dict[str, str]) -> None:
-        self._records, self._index, self._stored = records, index, records.read_chunk(index)
+    def __init__(
+        self, records: Records, index: int, aliases: dict[str, str], is_appendix: bool = False
+    ) -> None:
+        """With `is_appendix`, the chunk counts as empty, and the write may have no change."""
+        self._records, self._index, self._is_appendix = records, index, is_appendix
+        self._stored = None if is_appendix else records.read_chunk(index)
         self.previous = self.merged = self._stored and rename_detectors(self._stored, aliases)
-        stored_layers = records.read_layers(index, self._stored)
+        stored_layers = [] if is_appendix else records.read_layers(index, self._stored)
         self.layers = rename_layers(stored_layers, aliases)
         self.new_layers: list[Layer] = []
         self._aliases = aliases
@@ -66,6 +70,10 @@ class ChunkWrite:
     def commit_layers(self, change_id: str, is_post: bool = False) -> None:
         """Store the new layers. A post's change gets only the cells that it changes."""
         interval_s = self._records.interval_s
+        if self._is_appendix:
+            assert self.merged and not change_id
+            self._records.write_appendix(self._index, self.merged)
+            return
         is_plain = all(layer.content is self.previous for layer in self.layers) and not any(
             layer.period_s for layer in self.new_layers
         )

@@ -34,6 +34,9 @@ class Chunk(Struct, array_like=True):
     def get_last_timestamp(self) -> int:
         return int.from_bytes(self.timestamps[-TIMESTAMP_SIZE:], "little", signed=True)
 
+    def count_value_bytes(self) -> int:
+        return sum(map(len, self.values.values()))
+
     def get_block(self) -> ReadingBlock:
         timestamps = np.frombuffer(self.timestamps, "<i8")
         values = {
@@ -123,6 +126,11 @@ def split_block(block: ReadingBlock, span_s: int) -> Iterator[ReadingBlock]:
 def select_rows(block: ReadingBlock, rows: slice | NDArray[np.intp]) -> ReadingBlock:
     values = {quantity: array[rows] for quantity, array in block.values.items()}
     return ReadingBlock(block.timestamps[rows], block.detector_ids, values)
+
+
+def select_times(block: ReadingBlock, start: int, end: int) -> ReadingBlock:
+    """Return the rows with start <= timestamp < end."""
+    return select_rows(block, slice(*block.timestamps.searchsorted((start, end))))
 
 
 def find_readings(block: ReadingBlock) -> NDArray[np.bool_]:

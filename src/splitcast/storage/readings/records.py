@@ -4,7 +4,8 @@ Readings are grouped into chunks of CHUNK_INTERVALS consecutive intervals, so th
 only the chunks that it touches. All records share one LMDB database and are told apart by key
 prefix. Every value has a checksum.
 
-    c CHUNK_INDEX            the current readings
+    a CHUNK_INDEX TIME VERSION    an appendix: readings up to TIME that the c record lacks
+    c CHUNK_INDEX            the current readings, apart from those of appendices
     e CHUNK_INDEX            present if the chunk has no imported readings, so that it may expire
     f CHANGE_ID              a change that can no longer be undone
     h CHANGE_ID              a change that can be undone
@@ -15,10 +16,10 @@ prefix. Every value has a checksum.
     r REQUEST_ID             the result of that request
     s CHUNK_INDEX PERIOD SOURCE   the values that a pulled source has last sent
     u CHUNK_INDEX NAME       a revision: layers that only an undo reads
-    v VERSION CHUNK_INDEX    one per chunk: the version of its newest write
+    v VERSION CHUNK_INDEX    one per chunk: the version and the checksum of its newest write
 
-Format 1 had only c, e, m and v, format 2 no stamps, and format 3 no s or u. `migration.py` reads
-the first two. The first write marks a store as format 4.
+Format 1 had only c, e, m and v, format 2 no stamps, and format 3 no a, s or u and no checksum in
+v. `migration.py` reads the first two. The first write marks a store as format 4.
 """
 
 from collections.abc import Iterator
@@ -32,7 +33,7 @@ from msgspec import Struct, ValidationError, msgpack
 from msgspec.structs import replace
 
 from splitcast.errors import CorruptStoreError, StorageError
-from splitcast.storage.common.checksums import add_checksum, verify_checksum
+from splitcast.storage.common.checksums import CHECKSUM_SIZE, add_checksum, verify_checksum
 from splitcast.storage.readings import migration
 from splitcast.storage.readings.chunks import CHUNK_INTERVALS, Chunk
 from splitcast.storage.readings.layers import (
@@ -42,13 +43,14 @@ from splitcast.storage.readings.layers import (
     has_imported_content,
 )
 from splitcast.storage.readings.operations import Change, FinalChange, RequestRecord
-from splitcast.storage.readings.stamps import STAMP_STEP, has_tombstones
+from splitcast.storage.readings.stamps import STAMP_STEP, has_tombstones, merge_newest
 
 FORMAT_VERSION = 4
 FIRST_STAMPED_FORMAT = 3
 REQUEST_LIMIT = 32_768  # ids that are remembered: 22 days of one request a minute
 REVISION_ID_PREFIX = "p"  # sorts after the ids of all other changes, which are hexadecimal
 
+APPENDIX_PREFIX = b"a"
 CHUNK_PREFIX = b"c"
 EXPIRY_PREFIX = b"e"
 FINAL_CHANGE_PREFIX = b"f"
@@ -65,6 +67,7 @@ CONTENT_PREFIXES = (CHUNK_PREFIX, LAYERS_PREFIX, PARTS_PREFIX)
 INTEGER_SIZE = 8
 MIN_INDEX, MAX_INDEX = -(1 << 63), (1 << 63) - 1
 
+ChunkDigests = dict[int, bytes]  # by chunk index; a digest changes with each write of its chunk
 Record = TypeVar("Record")
 Named = TypeVar("Named", Change, FinalChange)
 
@@ -112,6 +115,19 @@ class Revision(Struct, frozen=True):
 
     def get_key(self) -> bytes:
         return get_key(REVISION_PREFIX, self.chunk_index) + self.name.encode()
+
+
+class Appendix(Struct, frozen=True):
+    """One post's readings in a chunk. See appendices.py."""
+
+    chunk_index: int
+    base_version: int  # of the c record
+    position: int  # among the appendices of that record
+    content: Chunk
+
+    def get_key(self) -> bytes:
+        last_timestamp = self.content.get_last_timestamp()
+        return get_key(APPENDIX_PREFIX, self.chunk_index, last_timestamp, self.content.version)
 
 
 class PulledValues(Struct, frozen=True):
@@ -195,13 +211,24 @@ class Records:
         )
         return indexes
 
+    def read_chunk_digests(self, start: int, end: int) -> ChunkDigests:
+        """Return the digests of the chunks that begin in [start, end). It reads no chunk."""
+        digests, cursor = {}, self.transaction.cursor()
+        for key, value in cursor.iternext() if cursor.set_range(VERSION_PREFIX) else ():
+            index = decode_integer(bytes(key)[1 + INTEGER_SIZE :])
+            if start <= index * self.chunk_span_s < end:
+                checksum = verify_checksum(value, self._directory) if value else b""
+                digests[index] = bytes(key)[1 : 1 + INTEGER_SIZE] + checksum
+        return digests
+
     def read_chunks_backward(self, end: int | None) -> Iterator[Chunk]:
         """Yield the chunks that begin before `end`, newest first."""
         index = MAX_INDEX if end is None else (end - 1) // self.chunk_span_s + 1
         cursor = self.transaction.cursor()
         if cursor.set_range(get_key(CHUNK_PREFIX, index)):  # the metadata follows all chunks
-            while cursor.prev():
-                yield migration.convert_chunk(self._decode_record(cursor.value(), Chunk))
+            while cursor.prev() and (key := bytes(cursor.key())).startswith(CHUNK_PREFIX):
+                base = migration.convert_chunk(self._decode_record(cursor.value(), Chunk))
+                yield self._merge_appendices(decode_integer(key[1:]), base)
 
     def find_latest_chunk_start(self) -> int:
         """Return 0 without readings. It reads only a key."""
@@ -211,13 +238,67 @@ class Records:
         return decode_integer(bytes(cursor.key())[1:]) * self.chunk_span_s
 
     def read_chunk(self, index: int) -> Chunk | None:
-        self.read_count += 1
-        if (chunk := self._read_record(get_key(CHUNK_PREFIX, index), Chunk)) is None:
+        if (base := self.read_base_chunk(index)) is None:
             return None
+        chunk = self._merge_appendices(index, base)
         self.require_consistency(self.has_key(get_key(VERSION_PREFIX, chunk.version, index)))
-        return migration.convert_chunk(chunk)
+        return chunk
+
+    def has_chunk(self, index: int) -> bool:
+        """Return whether the chunk has any content. It reads only keys."""
+        return bool(self.list_chunk_indexes(start := index * self.chunk_span_s, start + 1))
+
+    def read_base_chunk(self, index: int) -> Chunk | None:
+        """Return the chunk without its appendices."""
+        self.read_count += 1
+        chunk = self._read_record(get_key(CHUNK_PREFIX, index), Chunk)
+        return chunk and migration.convert_chunk(chunk)
+
+    def read_appendices(self, index: int, start: int = MIN_INDEX) -> list[Appendix]:
+        """Return those with a timestamp from `start` on, oldest write first."""
+        prefix, appendices = get_key(APPENDIX_PREFIX, index), []
+        for key in list(self._scan_keys(prefix, _encode_integer(start))):
+            appendix = self._read_record(prefix + key, Appendix)
+            assert appendix
+            self.require_consistency(appendix.get_key() == prefix + key)
+            appendices.append(appendix)
+        return sorted(appendices, key=lambda item: item.position)
+
+    def count_appendices(self, index: int) -> int:
+        return self.count_keys(get_key(APPENDIX_PREFIX, index))
+
+    def find_oldest_appended_index(self) -> int | None:
+        return next(map(decode_integer, self._scan_keys(APPENDIX_PREFIX)), None)
+
+    def write_appendix(self, index: int, content: Chunk) -> None:
+        """Add readings to an existing chunk that has none of their cells."""
+        keys = list(self._scan_keys(prefix := get_key(APPENDIX_PREFIX, index)))
+        if keys:
+            newest_key = prefix + max(keys, key=lambda key: key[INTEGER_SIZE:])
+            newest = self._read_record(newest_key, Appendix)
+            assert newest
+            base_version, version = newest.base_version, newest.content.version
+        else:
+            base = self.read_base_chunk(index)
+            assert base
+            base_version = version = base.version
+        self.require_consistency(self.has_key(get_key(VERSION_PREFIX, version, index)))
+        content = replace(content, version=self._advance_version(index, version))
+        appendix = Appendix(index, base_version, len(keys), content)
+        checksum = self._write_record(appendix.get_key(), appendix)
+        self.transaction.put(
+            get_key(VERSION_PREFIX, content.version, index), add_checksum(checksum)
+        )
 
     def read_layers(self, index: int, current: Chunk | None) -> list[Layer]:
+        """`current` is the result of `read_chunk`."""
+        if not (self.count_appendices(index) and self.has_key(get_key(LAYERS_PREFIX, index))):
+            return self.read_base_layers(index, current)
+        layers = self.read_base_layers(index, self.read_base_chunk(index))
+        layers += [Layer("", item.content) for item in self.read_appendices(index)]
+        return combine_layers(layers, self.interval_s)
+
+    def read_base_layers(self, index: int, current: Chunk | None) -> list[Layer]:
         """A chunk without a record of its layers is its only layer."""
         stored = self._read_record(get_key(LAYERS_PREFIX, index), StoredLayers)
         if stored:
@@ -262,14 +343,18 @@ class Records:
             return
         version = previous.version if previous else 0
         if (chunk and replace(chunk, version=version)) != previous:
-            self.metadata.version += not self._has_new_version
-            self._has_new_version = True
-            self.transaction.delete(get_key(VERSION_PREFIX, version, index))
-            version = self.metadata.version if chunk else 0
+            version = self._advance_version(index, version) * bool(chunk)
             record = chunk and replace(chunk, version=version)
-            self._write_record(get_key(CHUNK_PREFIX, index), record)
+            checksum = self._write_record(get_key(CHUNK_PREFIX, index), record)
             if chunk:
-                self.transaction.put(get_key(VERSION_PREFIX, version, index), b"")
+                self.transaction.put(
+                    get_key(VERSION_PREFIX, version, index), add_checksum(checksum)
+                )
+        elif self.count_appendices(index):
+            self._write_record(get_key(CHUNK_PREFIX, index), previous)
+        prefix = get_key(APPENDIX_PREFIX, index)
+        for key in list(self._scan_keys(prefix)):
+            self.transaction.delete(prefix + key)
         if layers and not has_imported_content(layers):
             self.transaction.put(get_key(EXPIRY_PREFIX, index), b"", overwrite=False)
         else:
@@ -292,7 +377,9 @@ class Records:
         keys = [get_key(prefix, index) for prefix in (CHUNK_PREFIX, EXPIRY_PREFIX, LAYERS_PREFIX)]
         if chunk:
             keys.append(get_key(VERSION_PREFIX, chunk.version, index))
-        for prefix in (get_key(REVISION_PREFIX, index), get_key(PULLED_PREFIX, index)):
+        for prefix in (
+            get_key(x, index) for x in (APPENDIX_PREFIX, REVISION_PREFIX, PULLED_PREFIX)
+        ):
             keys += [prefix + key for key in self._scan_keys(prefix)]
         for key in (*keys, *self._list_legacy_keys(index)):
             self._write_record(key, None)
@@ -410,6 +497,21 @@ class Records:
     def count_keys(self, prefix: bytes) -> int:
         return sum(1 for _ in self._scan_keys(prefix))
 
+    def _merge_appendices(self, index: int, base: Chunk) -> Chunk:
+        if not (appendices := self.read_appendices(index)):
+            return base
+        identities = [(item.base_version, item.position) for item in appendices]
+        self.require_consistency(identities == [(base.version, x) for x in range(len(identities))])
+        merged = merge_newest([base, *(item.content for item in appendices)])
+        return replace(merged, version=appendices[-1].content.version)
+
+    def _advance_version(self, index: int, previous_version: int) -> int:
+        """Return the version of this transaction, and delete the key of previous_version."""
+        self.metadata.version += not self._has_new_version
+        self._has_new_version = True
+        self.transaction.delete(get_key(VERSION_PREFIX, previous_version, index))
+        return self.metadata.version
+
     def _list_legacy_keys(self, index: int) -> list[bytes]:
         prefix = get_key(PARTS_PREFIX, index)
         return [prefix + key for key in self._scan_keys(prefix)]
@@ -433,14 +535,15 @@ class Records:
         except ValidationError as error:  # a damaged key may have another record's prefix
             raise CorruptStoreError(f"store {self._directory} is corrupt: {error}") from error
 
-    def _write_record(self, key: bytes, record: object) -> None:
-        """None deletes the record."""
+    def _write_record(self, key: bytes, record: object) -> bytes:
+        """Return the checksum of what was written. None deletes the record."""
         if self.is_read_only:
-            return
+            return b""
         if record is None:
             self.transaction.delete(key)
-        else:
-            self.transaction.put(key, add_checksum(msgpack.encode(record)))
+            return b""
+        self.transaction.put(key, value := add_checksum(msgpack.encode(record)))
+        return value[:CHECKSUM_SIZE]
 
     def _scan_span(self, prefix: bytes, start: int | None, end: int | None) -> Iterator[bytes]:
         first = MIN_INDEX if start is None else start // self.chunk_span_s

@@ -5,6 +5,7 @@ from itertools import count
 import xxhash
 from msgspec.structs import replace
 
+from splitcast.storage.readings.appendices import can_append, merge_oldest_appendices
 from splitcast.storage.readings.chunk_write import ChunkWrite, split_into_layers
 from splitcast.storage.readings.chunks import Chunk, count_differences, create_tombstones
 from splitcast.storage.readings.layers import BARRIERS, Layer, can_expire, mark_layers
@@ -114,8 +115,17 @@ class StateMachine:
             rows_digest=operation.rows_digest,
         )
         stamp, writes = request.stamp | POST_BIT, []
-        for index, new_layers in self._split_operation(operation, stamp).items():
-            write = ChunkWrite(records, index, operation.aliases)
+        layers_by_index = self._split_operation(operation, stamp)
+        # Any other post may need a change, which has all of its chunks.
+        is_appendix = not (earlier or operation.is_split) and all(
+            can_append(records, index, new_layers, operation.aliases)
+            or not records.has_chunk(index)
+            for index, new_layers in layers_by_index.items()
+        )
+        for index, new_layers in layers_by_index.items():
+            write = ChunkWrite(
+                records, index, operation.aliases, is_appendix and records.has_chunk(index)
+            )
             if earlier and is_legacy:
                 new_layers = remove_written_cells(new_layers, write.layers, stamp)
             if new_layers:
@@ -129,6 +139,8 @@ class StateMachine:
         if change and change.change_id not in request.change_ids:
             request = replace(request, change_ids=(*request.change_ids, change.change_id))
         result = self._commit_writes(writes, change, result, operation.time)
+        if layers_by_index:
+            merge_oldest_appendices(records, max(layers_by_index))
         if request_id and (writes or earlier):  # a request without rows leaves its key unused
             request = replace(request, operation_count=0 if is_legacy else operation.position + 1)
             records.write_request(request_id, request := request.add_result(result))

@@ -1,6 +1,8 @@
 """The durable store of a site's readings. `records.py` describes its format."""
 
+import threading
 import time
+from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -28,10 +30,15 @@ from splitcast.storage.readings.operations import (
     StoreReadings,
 )
 from splitcast.storage.readings.records import (
+    APPENDIX_PREFIX,
+    CHUNK_PREFIX,
     CONTENT_PREFIXES,
     EXPIRY_PREFIX,
+    MAX_INDEX,
     METADATA_KEY,
+    MIN_INDEX,
     VERSION_PREFIX,
+    ChunkDigests,
     Metadata,
     Records,
     get_key,
@@ -43,7 +50,9 @@ MAP_SIZE = 64 << 30
 MAX_USED_SHARE = 7 / 8  # of MAP_SIZE; the rest is for retention, undos and fragmentation
 MAX_CHUNKS_PER_TRANSACTION = 45  # one day of 1-minute readings
 MAX_READINGS_PER_TRANSACTION = 350_000  # 4.2 MB with three quantities
+MAX_READ_BYTES = 4 << 20  # after which a read ends its transaction
 MAX_MAPPED_CHUNK_COUNT = 16
+MAX_KEPT_WRITE_COUNT, MAX_KEPT_WRITE_BYTES = 32, 1 << 20  # beside the newest one
 RESTORED_SCREENING_FILE = "screening-restored.msgpack"  # the next history starts with it
 
 
@@ -53,7 +62,6 @@ class _Summary(NamedTuple):
     commit_id: int
     metadata: Metadata
     latest_timestamp: int | None
-    last_write: Chunk | None = None  # all that the newest version changed, if this process wrote it
 
 
 class ReadingStore:
@@ -80,6 +88,8 @@ class ReadingStore:
             allows_read_only=allows_read_only,
         )
         self._mapped_chunk_count = 0
+        self._writes: dict[int, Chunk] = {}  # by version: all that a post to this process changed
+        self._writes_lock = threading.Lock()
         self.written_version = 0  # after this process's last operation, and so durable
         try:
             with self.open_records() as records:
@@ -95,22 +105,29 @@ class ReadingStore:
         ):
             self._write_restored_screening(operation)
         with self.open_records(is_read_only=False) as records:
-            state_machine = StateMachine(records)
+            state_machine, previous_version = StateMachine(records), records.metadata.version
             result = state_machine.apply_operation(operation)
             records.metadata.applied_index = log_index or records.metadata.applied_index
             records.write_metadata()
             commit_id, summary = records.transaction.id(), self._summary
-        self.written_version = records.metadata.version
-        posted = state_machine.posted_chunks
-        is_next = (commit_id, self.written_version) == (
-            summary.commit_id + 1,
-            summary.metadata.version + 1,
-        )
-        if posted and is_next and summary.latest_timestamp:
-            write = merge_chunks(posted) if len(posted) > 1 else posted[0]
-            latest_timestamp = max(summary.latest_timestamp, write.get_last_timestamp())
-            self._summary = _Summary(commit_id, records.metadata, latest_timestamp, write)
+        version, posted = records.metadata.version, state_machine.posted_chunks
+        if posted and version > previous_version:
+            self._keep_write(
+                version, write := merge_chunks(posted) if len(posted) > 1 else posted[0]
+            )
+            if commit_id == summary.commit_id + 1 and summary.latest_timestamp:
+                latest_timestamp = max(summary.latest_timestamp, write.get_last_timestamp())
+                self._summary = _Summary(commit_id, records.metadata, latest_timestamp)
+        self.written_version = version
         return result
+
+    def _keep_write(self, version: int, write: Chunk) -> None:
+        with self._writes_lock:
+            earlier = self._writes
+            size = sum(map(Chunk.count_value_bytes, earlier.values()))
+            while earlier and (len(earlier) > MAX_KEPT_WRITE_COUNT or size > MAX_KEPT_WRITE_BYTES):
+                size -= earlier.pop(min(earlier)).count_value_bytes()
+            earlier[version] = write
 
     def _write_restored_screening(self, operation: MergeRecords) -> None:
         path = self._directory.with_name(RESTORED_SCREENING_FILE)
@@ -167,11 +184,28 @@ class ReadingStore:
         """Return the last rewrite version before the migration from format 2, or 0."""
         return self._get_summary().metadata.legacy_version
 
-    def get_write(self, version: int) -> Chunk | None:
-        """Return all that `version` changed, if it is the newest and a post to this process."""
-        summary = self._summary  # a new one could wait for another process's transaction
-        is_current = summary.commit_id == self.environment.get_commit_id()
-        return summary.last_write if is_current and summary.metadata.version == version else None
+    def get_write(self, version: int) -> ReadingBlock | None:
+        """Return all that `version` changed, if it is one of the newest posts to this process."""
+        write = self._writes.get(version)
+        return write.get_block() if write else None
+
+    def list_changed_indexes(
+        self, changed_after: int, start: int | None, end: int | None
+    ) -> list[int]:
+        """Return the chunks from `start` to `end` that were written after `changed_after`."""
+        with self.open_records() as records:
+            indexes = records.list_changed_indexes(changed_after, start)
+        return [index for index in indexes if end is None or index * self.chunk_span_s < end]
+
+    def read_chunk_block(self, index: int) -> ReadingBlock | None:
+        with self.open_records() as records:
+            chunk = records.read_chunk(index)
+        return chunk.get_block() if chunk else None
+
+    def read_chunk_digests(self, start: int, end: int) -> ChunkDigests:
+        """Return a digest of each chunk that lies within `start` and `end`."""
+        with self.open_records() as records:
+            return records.read_chunk_digests(start, end - self.chunk_span_s + 1)
 
     def get_applied_index(self) -> int:
         return self._get_summary().metadata.applied_index
@@ -233,7 +267,13 @@ class ReadingStore:
                 set(indexes).issuperset(records.list_indexes(EXPIRY_PREFIX, None, None))
             )
             prefixes = *CONTENT_PREFIXES, EXPIRY_PREFIX, METADATA_KEY, VERSION_PREFIX
-            known_count = sum(map(records.count_keys, prefixes))
+            records.require_consistency(
+                set(records.list_indexes(CHUNK_PREFIX, None, None)).issuperset(
+                    records.list_indexes(APPENDIX_PREFIX, None, None)
+                )
+            )
+            known_count = sum(map(records.count_keys, (APPENDIX_PREFIX, *prefixes)))
+            records.read_chunk_digests(MIN_INDEX, MAX_INDEX)
             known_count += len(records.list_changes()) + len(records.list_final_changes())
             known_count += sum(len(records.list_revision_names(index)) for index in indexes)
             known_count += 2 * len(dict(records.read_requests()))
@@ -268,7 +308,7 @@ class ReadingStore:
     def install_snapshot(self, data_path: Path) -> None:
         """Replace the content by a copy of a store that has applied more of the same operations."""
         self.environment.replace_data(data_path)
-        self._summary = self._summary._replace(commit_id=-1)
+        self._summary, self._writes = self._summary._replace(commit_id=-1), {}
 
     def close(self) -> None:
         self.environment.close()
@@ -285,22 +325,20 @@ class ReadingStore:
     def _read_merged_chunks(
         self, start: int | None, changed_after: int, end: int | None, expiry_end: int
     ) -> Iterator[Chunk]:
-        if changed_after and (write := self.get_write(changed_after + 1)):
-            yield write
-            return
-        with self.open_records() as records:
-            indexes = records.list_changed_indexes(changed_after, start)
-        indexes = [index for index in indexes if end is None or index * self.chunk_span_s < end]
-        for offset in range(0, len(indexes), MAX_CHUNKS_PER_TRANSACTION):
+        indexes = deque(self.list_changed_indexes(changed_after, start, end))
+        while indexes:
+            chunks, byte_count = list[Chunk](), 0
             with self.open_records() as records:
-                batch = indexes[offset : offset + MAX_CHUNKS_PER_TRANSACTION]
-                chunks = [
-                    chunk
-                    for index in batch
-                    if (chunk := records.read_chunk(index))
-                    if not (expiry_end and index * self.chunk_span_s < expiry_end)
-                    or _is_retained(records, index, chunk)
-                ]
+                while (
+                    indexes
+                    and len(chunks) < MAX_CHUNKS_PER_TRANSACTION
+                    and byte_count < MAX_READ_BYTES
+                ):
+                    chunk = records.read_chunk(index := indexes.popleft())
+                    is_expired = expiry_end and index * self.chunk_span_s < expiry_end
+                    if chunk and (not is_expired or _is_retained(records, index, chunk)):
+                        chunks.append(chunk)
+                    byte_count += chunk.count_value_bytes() if chunk else 0
             if chunks:
                 yield merge_chunks(chunks)
 

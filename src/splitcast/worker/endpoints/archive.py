@@ -153,7 +153,7 @@ def get_series(call: Call) -> Series | bytes:
     interval_s = history.grid.interval_s
     if end - start > (limit_s := max(MAX_ORIGIN_COUNT * interval_s, MIN_SERIES_LIMIT_S)):
         raise InputError(f"start and end are more than {limit_s // interval_s} intervals apart")
-    window_start = get_window_start(history)
+    window_start = get_window_start(history.get_block(query.detector))
     actuals, spans = _read_actuals(call, query.detector, start, end, window_start)
     unscreened_times = (key for key, _ in actuals if key - history.grid.bin_s < window_start)
     unscreened_until = max(unscreened_times, default=None)
@@ -237,7 +237,8 @@ def _read_actuals(
     call: Call, detector_id: str, start: int, end: int, window_start: int
 ) -> tuple[Points, list[Span]]:
     """Return the actual values and the suspect spans in [start, end)."""
-    history, configuration = call.backend.get_history(), call.backend.configuration
+    history = call.backend.get_history().get_block(detector_id)
+    configuration = call.backend.configuration
     interval_s, bin_s = history.grid.interval_s, history.grid.bin_s
     times = np.arange(max(start + -start % interval_s, interval_s), end, interval_s)
     values = history.read_actuals(times, detector_id)[:, 0].astype(np.float64)

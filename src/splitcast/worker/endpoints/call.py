@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Protocol
 
-from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.http.endpoint import ServerCall
 from splitcast.ingest.service import ReadingService
 from splitcast.schema.readings import ReadingBlock
@@ -26,7 +26,7 @@ class SiteBackend(Protocol):
     def reading_service(self) -> ReadingService:
         """Stores the readings of posts."""
 
-    def get_history(self) -> History:
+    def get_history(self) -> SiteHistory:
         """Return the readings from which the served forecasts are made."""
 
     def read_blocks(self, start: int, end: int) -> Iterator[ReadingBlock]:

@@ -5,8 +5,8 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from splitcast.errors import InputError
-from splitcast.history.history import History
 from splitcast.history.reports import ScreeningReport
+from splitcast.history.site_history import SiteHistory
 from splitcast.ingest.samples.timestamps import format_timestamp
 from splitcast.region.documents import get_document_directory
 from splitcast.schema.problems import Problem
@@ -20,7 +20,7 @@ class ScreeningMonitor:
     """Owns the applied annotations and the last screening report, and saves the snapshot."""
 
     def __init__(
-        self, directory: Path, screening_file: ScreeningFile, get_history: Callable[[], History]
+        self, directory: Path, screening_file: ScreeningFile, get_history: Callable[[], SiteHistory]
     ) -> None:
         self._directory, self._file, self._get_history = directory, screening_file, get_history
         self._applied_version: object = None
@@ -90,7 +90,9 @@ class ScreeningMonitor:
             yield Problem("annotations_rejected", "warning", faults[0], remedy)
 
 
-def _list_faults(annotations: Sequence[Annotation], history: History, origin: int) -> Iterator[str]:
+def _list_faults(
+    annotations: Sequence[Annotation], history: SiteHistory, origin: int
+) -> Iterator[str]:
     """Describe the closures and events that cannot apply, as an edited file may have."""
     for item in annotations:
         if item.kind not in ("closure", "event"):

@@ -1,0 +1,125 @@
+"""Screens blocks from the reading store. A large site does that in several child processes.
+
+A child only writes the blocks' files, which the worker then loads as after a restart. So the
+failure of a child costs nothing but time: the worker builds the remaining blocks itself.
+"""
+
+import os
+import signal
+import sys
+import time
+from collections.abc import Callable, Generator, Iterator, Sequence
+from contextlib import closing, suppress
+from pathlib import Path
+
+import numpy as np
+from msgspec import Struct, msgpack
+
+from splitcast.errors import SplitcastError
+from splitcast.history.history import History
+from splitcast.release import pin_release, spawn_module
+from splitcast.schema.region_parameters import RegionParameters
+from splitcast.settings.annotations import Annotation
+from splitcast.storage.readings.records import ChunkDigests
+from splitcast.storage.readings.store import ReadingStore
+from splitcast.system.memory_file import create_memory_file
+from splitcast.system.priority import end_with_parent
+from splitcast.system.tuning import configure_process
+from splitcast.worker.history_file import HistoryFile
+from splitcast.worker.history_reader import (
+    find_window_times,
+    get_loadable_end,
+    list_chunk_indexes,
+    read_settled_digests,
+    read_spans,
+)
+from splitcast.worker.screening_file import ScreeningFile
+
+BATCH_BLOCK_COUNT = 16  # that share one pass over the store; each needs 32 MB until it is saved
+MAX_PROCESS_COUNT = 4
+POLL_PERIOD_S = 0.25
+
+
+class _Job(Struct):
+    parameters: RegionParameters
+    annotations: Sequence[Annotation]
+    site_ids: tuple[str, ...]
+    blocks: list[tuple[tuple[str, ...], dict[str, str], list[list[int]]]]  # ids, aliases, nearby
+
+
+def build_blocks(
+    store: ReadingStore,
+    site_ids: tuple[str, ...],
+    blocks: Sequence[History],
+    after_span: Callable[[], object],
+) -> Iterator[tuple[History, ChunkDigests]]:
+    """Yield a screened copy of each of `blocks`, with the digests of chunks that it has."""
+    screening_file = ScreeningFile(store.environment.directory.parent, store)
+    for offset in range(0, len(blocks), BATCH_BLOCK_COUNT):
+        batch = [block.create_empty_copy() for block in blocks[offset:][:BATCH_BLOCK_COUNT]]
+        screening_file.restore_snapshots(batch, site_ids)
+        times = find_window_times(store, batch[0].parameters.history_days, get_loadable_end())
+        digests = read_settled_digests(store, times)
+        for _, parts in read_spans(store, batch, list_chunk_indexes(store, times), times):
+            for block, part in zip(batch, parts, strict=True):
+                block.add_unscreened_readings(part)
+            after_span()
+        while batch:
+            batch[0].screen_readings()
+            # A chunk that has changed meanwhile may have been read in either version.
+            yield batch.pop(0), dict(digests.items() & read_settled_digests(store, times).items())
+
+
+def run_builder_processes(
+    state_directory: Path, site_ids: tuple[str, ...], blocks: Sequence[History]
+) -> Generator[None, None, None]:
+    """Write the files of `blocks` in child processes. Yield every POLL_PERIOD_S until they end."""
+    count = min(len(os.sched_getaffinity(0)), MAX_PROCESS_COUNT, len(blocks))
+    pids = []
+    pin_release()  # which a site has done at its start
+    try:
+        with suppress(OSError):
+            for index in range(count):
+                pids.append(_spawn_builder(state_directory, site_ids, blocks[index::count]))
+        while pids:
+            time.sleep(POLL_PERIOD_S)
+            pids = [pid for pid in pids if not os.waitpid(pid, os.WNOHANG)[0]]
+            yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+            os.waitpid(pid, 0)
+
+
+def _spawn_builder(
+    state_directory: Path, site_ids: tuple[str, ...], blocks: Sequence[History]
+) -> int:
+    items = [(block.detector_ids, block.aliases, block.nearby.tolist()) for block in blocks]
+    content = msgpack.encode(_Job(blocks[0].parameters, blocks[0].annotations, site_ids, items))
+    with open(create_memory_file("splitcast-history", len(content)), "wb", 0) as file:
+        file.write(content)
+        os.set_inheritable(file.fileno(), True)
+        arguments = str(state_directory), str(file.fileno()), str(os.getpid())
+        return spawn_module(__name__, arguments, [signal.SIGINT])
+
+
+def _run_job(state_directory: Path, job: _Job) -> None:
+    blocks = []
+    for detector_ids, aliases, nearby in job.blocks:
+        blocks.append(block := History(job.parameters, detector_ids, (), aliases))
+        block.set_nearby(np.array(nearby, np.int64))
+        block.set_annotations(job.annotations)
+    with closing(ReadingStore(state_directory, job.parameters.interval_s)) as store:
+        for block, digests in build_blocks(store, job.site_ids, blocks, lambda: None):
+            HistoryFile(state_directory, block).save_readings(block, digests)
+
+
+if __name__ == "__main__":
+    _directory, _descriptor, _parent_pid = sys.argv[1:]
+    end_with_parent(int(_parent_pid))
+    configure_process()
+    _content = os.pread(int(_descriptor), os.fstat(int(_descriptor)).st_size, 0)
+    os.closerange(3, os.sysconf("SC_OPEN_MAX"))  # the worker's channel must end with the worker
+    os.nice(5)  # steps come first
+    with suppress(SplitcastError, OSError):  # the worker meets the same failure, and reports it
+        _run_job(Path(_directory), msgpack.decode(_content, type=_Job))

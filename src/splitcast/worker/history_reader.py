@@ -1,0 +1,99 @@
+"""Reads the store's chunks, which have all of a site's detectors, in the columns of its blocks."""
+
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import accumulate, pairwise
+
+import numpy as np
+
+from splitcast.history.history import History
+from splitcast.schema.arrays import select_columns
+from splitcast.schema.readings import ReadingBlock
+from splitcast.schema.time_grid import DAY_S, HOUR_S
+from splitcast.storage.readings.chunks import CHUNK_INTERVALS, select_times
+from splitcast.storage.readings.records import ChunkDigests
+from splitcast.storage.readings.store import MAX_CHUNKS_PER_TRANSACTION, ReadingStore
+
+# A later reading was stored under a wrong clock. It would move the window past the live feed.
+MAX_READING_LEAD_S = 900
+MAX_SPAN_READING_COUNT = 2_000_000
+
+
+def get_loadable_end() -> int:
+    return int(time.time()) + MAX_READING_LEAD_S
+
+
+def find_window_times(store: ReadingStore, history_days: int, end: int) -> range:
+    """Return the times of the readings before `end` that a history holds."""
+    newest = store.get_latest_timestamp(end) or 0
+    return range(max(newest - (history_days + 1) * DAY_S, 0), newest + 1)
+
+
+def list_chunk_indexes(store: ReadingStore, times: range) -> range:
+    return range(times.start // store.chunk_span_s, (times.stop - 1) // store.chunk_span_s + 1)
+
+
+def read_settled_digests(store: ReadingStore, times: range) -> ChunkDigests:
+    """Return the digests of the chunks within `times`, except those that a live feed changes."""
+    return store.read_chunk_digests(times.start, times.stop - HOUR_S)
+
+
+def read_spans(
+    store: ReadingStore, blocks: Sequence[History], indexes: Iterable[int], times: range
+) -> Iterator[tuple[range, list[ReadingBlock]]]:
+    """Yield consecutive times of the chunks `indexes`, with all readings of each of `blocks`."""
+    block_keys = [(*block.detector_ids, *block.aliases) for block in blocks]
+    keys = [key for own_keys in block_keys for key in own_keys]
+    bounds = list(pairwise(accumulate(map(len, block_keys), initial=0)))
+    chunk_limit = MAX_SPAN_READING_COUNT // (CHUNK_INTERVALS * max(len(keys), 1))
+    source_ids: tuple[str, ...] = ()
+    sources = np.full(len(keys), -1)
+    for run in _list_runs(indexes, min(max(chunk_limit, 1), MAX_CHUNKS_PER_TRANSACTION)):
+        span_s, parts = store.chunk_span_s, []
+        span = range(max(run.start * span_s, times.start), min(run.stop * span_s, times.stop))
+        for chunk in filter(None, map(store.read_chunk_block, run)):
+            if chunk.detector_ids != source_ids:
+                source_ids = chunk.detector_ids
+                columns = dict(zip(source_ids, range(len(source_ids)), strict=True))
+                sources = np.array([columns.get(key, -1) for key in keys])
+            chunk = select_times(chunk, span.start, span.stop)
+            values = {x: select_columns(y, sources, np.nan) for x, y in chunk.values.items()}
+            parts.append(ReadingBlock(chunk.timestamps, (), values))
+        joined = _concatenate_rows(parts, len(keys))
+        yield (
+            span,
+            [
+                ReadingBlock(
+                    joined.timestamps,
+                    own_keys,
+                    {quantity: array[:, start:stop] for quantity, array in joined.values.items()},
+                )
+                for own_keys, (start, stop) in zip(block_keys, bounds, strict=True)
+            ],
+        )
+
+
+def _list_runs(indexes: Iterable[int], max_length: int) -> list[range]:
+    runs: list[range] = []
+    for index in sorted(indexes):
+        if runs and runs[-1].stop == index and len(runs[-1]) < max_length:
+            runs[-1] = range(runs[-1].start, index + 1)
+        else:
+            runs.append(range(index, index + 1))
+    return runs
+
+
+def _concatenate_rows(parts: list[ReadingBlock], width: int) -> ReadingBlock:
+    values = {
+        quantity: np.concatenate(
+            [
+                part.values[quantity]
+                if quantity in part.values
+                else np.full((len(part.timestamps), width), np.nan, np.float32)
+                for part in parts
+            ]
+        )
+        for quantity in dict.fromkeys(key for part in parts for key in part.values)
+    }
+    timestamps = np.concatenate([np.empty(0, np.int64), *(part.timestamps for part in parts)])
+    return ReadingBlock(timestamps, (), values)

@@ -1,0 +1,107 @@
+"""A store that appends posts to its chunks behaves like one that rewrites them."""
+
+import random
+from contextlib import closing
+
+import pytest
+from msgspec.structs import replace
+
+from splitcast.errors import CorruptStoreError
+from splitcast.storage.backup.salvage import salvage_store
+from splitcast.storage.readings import appendices
+from splitcast.storage.readings.changes import ChangePlanner, run_operations
+from splitcast.storage.readings.operations import StoreReadings
+from splitcast.storage.readings.records import APPENDIX_PREFIX
+from splitcast.storage.readings.store import ReadingStore
+from tests.support.readings import START, create_block, get_cells
+
+DETECTOR_IDS = "abcdef"
+
+
+def count_appendices(store):
+    with store.open_records() as records:
+        return records.count_keys(APPENDIX_PREFIX)
+
+
+def run_random_operations(store, seed):
+    """Return what a client sees after each operation, and the most appendices at any time."""
+    choice, planner, observations, max_count = random.Random(seed), ChangePlanner(store, 1), [], 0
+    for number in range(160):
+        minute = number // 2 - choice.choice([0, 0, 0, 1, 5, 40])
+        keys = tuple(choice.sample(DETECTOR_IDS, choice.randint(1, 2)))
+        values = dict.fromkeys(choice.sample(["flow", "speed"], choice.randint(1, 2)), number)
+        block = create_block(range(minute, minute + choice.choice([1, 1, 2])), keys, **values)
+        match choice.choice(["post"] * 20 + ["import", "delete", "undo"]):
+            case "import":
+                operations = planner.plan_import([block], "")
+            case "delete":
+                operations = planner.plan_deletion(START + 60 * minute, None, keys)
+            case "undo" if changes := store.list_changes():
+                change = choice.choice(changes)
+                operations = planner.plan_reversal(change, not change.is_undone)
+            case _:
+                operations = [StoreReadings(time=0, block=block, request_id=f"key{number % 150}")]
+        operations = [replace(item, time=START + number) for item in operations]
+        result = run_operations(store.apply_operation, operations)
+        counts = result.added, result.overwritten, result.deleted, result.existing
+        blocks = list(store.read_blocks())
+        cells = [get_cells(*blocks, quantity=key) for key in ("flow", "speed")]
+        observations.append((counts, cells, store.get_latest_timestamp()))
+        max_count = max(max_count, count_appendices(store))
+    store.verify_content()
+    return observations, max_count
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_appendices_change_no_reply_reading_or_undo(tmp_path, monkeypatch, seed):
+    results = []
+    for min_bytes in (0, 1 << 30):
+        monkeypatch.setattr(appendices, "MIN_CHUNK_BYTES", min_bytes)
+        with closing(ReadingStore(tmp_path / str(min_bytes), 60)) as store:
+            results.append(run_random_operations(store, seed))
+    assert results[0][0] == results[1][0]
+    assert results[0][1] > 2 and results[1][1] == 0
+
+
+@pytest.fixture
+def store(tmp_path, monkeypatch):
+    """It has one chunk with five appendices. The flow of each detector is 100 plus its index."""
+    monkeypatch.setattr(appendices, "MIN_CHUNK_BYTES", 0)
+    with closing(ReadingStore(tmp_path / "state", 60)) as store:
+        for index, key in enumerate(DETECTOR_IDS):
+            store.write_block(create_block([0], key, flow=100 + index), imported=False)
+        yield store
+
+
+def test_appendices_are_merged_once_their_chunk_is_no_longer_open(store):
+    digests, counts = store.read_chunk_digests(0, START + 1920), []
+    for minute in (32, 64):
+        store.write_block(create_block([minute], flow=1), imported=False)
+        counts.append(count_appendices(store))
+    assert counts == [5, 0] and len(get_cells(*store.read_blocks())) == 8
+    assert store.read_chunk_digests(0, START + 1920) == digests != {}
+
+
+@pytest.mark.parametrize("position", range(5))
+def test_missing_appendix_is_detected(store, position):
+    with store.environment.begin_write() as transaction:
+        transaction.delete([key for key, _ in transaction.cursor()][position])
+    with pytest.raises(CorruptStoreError):
+        list(store.read_blocks())
+
+
+@pytest.mark.parametrize("damaged_key", ["", *DETECTOR_IDS])
+def test_salvage_keeps_the_intact_posts_and_reports_the_other(store, tmp_path, damaged_key):
+    expected, directory = get_cells(*store.read_blocks()), store.environment.directory
+    if damaged_key:
+        value = create_block([0], flow=expected.pop((0, damaged_key))).values["flow"].tobytes()
+        data = (directory / "data.mdb").read_bytes()
+        (directory / "data.mdb").write_bytes(data.replace(b"\4" + value, b"\4" + bytes(4)))
+    with (
+        closing(ReadingStore(tmp_path / "target", 60)) as target,
+        closing(ReadingStore(tmp_path / "backup", 60)) as backup,
+    ):
+        losses = salvage_store(directory, target, backup, {})
+        target.verify_content()
+        assert get_cells(*target.read_blocks()) == expected
+    assert len(losses.reading_spans) == bool(damaged_key)

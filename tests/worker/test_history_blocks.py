@@ -1,0 +1,247 @@
+"""A loaded history equals one that is screened from the store at once, whatever came before."""
+
+import random
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
+from splitcast.region.manifest import Link
+from splitcast.schema.readings import ReadingBlock
+from splitcast.storage.readings import appendices
+from splitcast.storage.readings.changes import ChangePlanner, run_operations
+from splitcast.storage.readings.operations import StoreReadings
+from splitcast.storage.readings.store import ReadingStore
+from splitcast.worker import history_builder, history_loader
+from splitcast.worker.history_file import HISTORY_DIRECTORY
+from splitcast.worker.history_loader import HistoryLoader
+from splitcast.worker.screening_file import ScreeningFile
+from tests.support.readings import START, create_parameters
+
+INTERVAL_S, DAY_ROWS = 150, 576
+DETECTOR_IDS = tuple("abcdefghijkl")
+PARTITION = tuple("adgj"), tuple("behk"), tuple("cfil")
+LINKS = [Link(first, second, 500) for first, second in ("ad", "dg", "ab", "be", "fi")]
+QUANTITIES = "flow", "speed", "occupancy"
+
+
+def generate_readings(generator, rows, detector_ids=DETECTOR_IDS, factor=1):
+    shape = len(rows), len(detector_ids)
+    flow = factor * generator.poisson(60, shape) * (generator.random(shape) > 0.02)
+    flow = np.where(generator.random(shape) < 0.01, 4095, flow)
+    values = {"flow": flow, "speed": generator.normal(90, 4, shape), "occupancy": flow / 900}
+    is_missing = generator.random(shape) < 0.03
+    values = {key: np.float32(np.where(is_missing, np.nan, x)) for key, x in values.items()}
+    return ReadingBlock(START + INTERVAL_S * np.array(rows), tuple(detector_ids), values)
+
+
+class Site:
+    def __init__(self, store, target="flow", day_count=3, history_days=7):
+        self.store, self.generator = store, np.random.default_rng(0)
+        self.parameters = create_parameters(
+            interval_s=INTERVAL_S, history_days=history_days, target=target
+        )
+        self.row_count = day_count * DAY_ROWS
+        store.write_block(generate_readings(self.generator, range(self.row_count)), False)
+        self.loader = self.start_loader()
+
+    def start_loader(self, partition=PARTITION, previous=None):
+        keys = sorted(key for block in partition for key in block)
+        reusable = previous.history.blocks if previous else ()
+        history = SiteHistory(self.parameters, keys, LINKS, None, partition, reusable)
+        loader = HistoryLoader(self.store, history, previous)
+        loader.load_first_blocks()
+        loader.update_blocks()
+        return loader
+
+    def post_readings(self, rows, detector_ids=DETECTOR_IDS, factor=1):
+        block = generate_readings(self.generator, rows, detector_ids, factor)
+        self.store.apply_operation(StoreReadings(time=START, block=block))
+        self.row_count = max(self.row_count, max(rows) + 1)
+
+    def delete_readings(self, rows, detector_ids):
+        times = START + INTERVAL_S * rows.start, START + INTERVAL_S * rows.stop
+        operations = ChangePlanner(self.store, 1).plan_deletion(*times, detector_ids)
+        run_operations(self.store.apply_operation, operations)
+
+    def follow_store(self):
+        self.loader.load_changes()
+        self.loader.update_blocks()
+        self.loader.save_due_blocks()
+
+    def list_versions(self):
+        return [block.version for block in self.loader.history.blocks]
+
+    def list_files(self):
+        return sorted(self.store.environment.directory.with_name(HISTORY_DIRECTORY).iterdir())
+
+    def check_history(self):
+        times = START + INTERVAL_S * np.arange(self.row_count + 2)
+        for block in self.loader.history.blocks:
+            expected = History(self.parameters, block.detector_ids, LINKS)
+            expected.add_blocks(self.store.read_blocks())
+            assert block.is_loaded and block.latest_timestamp == expected.latest_timestamp
+            for quantity in QUANTITIES:
+                means = (item.read_means(times, quantity) for item in (block, expected))
+                np.testing.assert_array_equal(*means)
+            for read_values in (History.read_actuals, History.read_hour_means):
+                np.testing.assert_array_equal(*(read_values(x, times) for x in (block, expected)))
+            flags = [item.get_detector_flags(int(times[-2])) for item in (block, expected)]
+            assert flags[0] == flags[1]
+
+
+@pytest.fixture
+def store(tmp_path):
+    with closing(ReadingStore(tmp_path, INTERVAL_S)) as store:
+        yield store
+
+
+@pytest.fixture
+def built_ids(monkeypatch):
+    """The ids of each block that this process has built from the store."""
+    built = []
+
+    def build_blocks(store, site_ids, blocks, after_span):
+        built.extend(block.detector_ids for block in blocks)
+        return history_builder.build_blocks(store, site_ids, blocks, after_span)
+
+    monkeypatch.setattr(history_loader, "build_blocks", build_blocks)
+    return built
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_any_sequence_of_changes_and_restarts_equals_a_rebuild(store, monkeypatch, seed):
+    monkeypatch.setattr(appendices, "MIN_CHUNK_BYTES", 0)
+    monkeypatch.setattr(history_loader, "MIN_SAVE_PERIOD_S", 0)
+    monkeypatch.setattr(history_loader, "MAX_PENDING_VALUE_COUNT", 2000)
+    site, choice = Site(store, QUANTITIES[seed % 3]), random.Random(seed)
+    for number in range(48):
+        keys = tuple(choice.sample(DETECTOR_IDS, choice.randint(1, 12)))
+        length = choice.choice([1, 1, 1, 3, 40, 150])
+        first = choice.choice([site.row_count - choice.randint(0, 4), choice.randrange(1700)])
+        match choice.choice(["post"] * 6 + ["delete", "undo", "restart", "restart"]):
+            case "post":
+                site.post_readings(range(first, first + length), keys, choice.choice([1, 1, 0, 12]))
+                site.loader.load_recent_writes()
+            case "delete":
+                site.delete_readings(range(first - 2, first + length), keys)
+            case "undo" if changes := store.list_changes():
+                change = choice.choice(changes)
+                operations = ChangePlanner(store, 1).plan_reversal(change, not change.is_undone)
+                run_operations(store.apply_operation, operations)
+            case "restart":
+                site.loader = site.start_loader()
+        if choice.random() < 0.5 or number % 8 == 7:
+            site.follow_store()
+        if number % 8 == 7:
+            site.check_history()
+
+
+def test_change_costs_only_its_block(store, built_ids):
+    site = Site(store)
+    for change_readings, expected_ids in [
+        (lambda: site.post_readings([site.row_count], "ad"), []),
+        (lambda: site.post_readings([5], "g"), []),
+        (lambda: site.delete_readings(range(300, 310), ("j",)), [PARTITION[0]]),
+    ]:
+        built_ids.clear()
+        before = site.list_versions()
+        change_readings()
+        site.follow_store()
+        assert site.list_versions()[0] > before[0] and site.list_versions()[1:] == before[1:]
+        assert built_ids == expected_ids
+    site.check_history()
+
+
+def test_new_detector_rebuilds_only_its_block(store, built_ids):
+    site = Site(store)
+    site.post_readings([site.row_count], "amb")
+    previous, built_ids[:] = site.loader, []
+    site.loader = site.start_loader([(*PARTITION[0], "m"), *PARTITION[1:]], previous)
+    site.follow_store()
+    site.loader.delete_unused_files()
+    assert built_ids == [tuple("adgjm")] and len(site.list_files()) == 6
+    assert site.loader.history.blocks[1:] == previous.history.blocks[1:]
+    site.check_history()
+
+
+def test_live_reading_is_added_while_its_block_screens_a_correction(store):
+    site = Site(store)
+    block, correction = site.loader.history.blocks[0], generate_readings(site.generator, [9], "a")
+    store.apply_operation(StoreReadings(time=START, block=correction))
+
+    def post_during_screening():
+        yield correction
+        site.post_readings([site.row_count])
+        assert site.loader.load_recent_writes()
+        assert block.latest_timestamp == START + INTERVAL_S * (site.row_count - 1)
+
+    block.add_old_blocks(post_during_screening())
+    site.check_history()
+
+
+@pytest.mark.parametrize("suffix", [".data", ".index"])
+@pytest.mark.parametrize("damage", ["none", "flip", "truncate", "delete", "older"])
+def test_restart_rebuilds_only_a_block_with_a_damaged_file(store, built_ids, suffix, damage):
+    site = Site(store)
+    path = next(item for item in site.list_files() if item.suffix == suffix)
+    older = path.read_bytes()
+    site.post_readings([7, 8])  # a correction is saved at once
+    site.follow_store()
+    site.post_readings([site.row_count])
+    content = path.read_bytes()
+    path.unlink()
+    flipped = content[:20_000] + bytes([content[20_000] ^ 1]) + content[20_001:]
+    contents = {"none": content, "flip": flipped, "truncate": content[:9000], "older": older}
+    if damage in contents:
+        path.write_bytes(contents[damage])
+    built_ids.clear()
+    site.loader = site.start_loader()
+    assert len(built_ids) == (damage != "none")
+    site.check_history()
+
+
+def test_files_of_another_store_with_the_same_versions_are_not_used(tmp_path):
+    with closing(ReadingStore(tmp_path, INTERVAL_S)) as store:
+        Site(store)
+    (tmp_path / "readings").rename(tmp_path / "former")
+    with closing(ReadingStore(tmp_path, INTERVAL_S)) as store:
+        store.write_block(generate_readings(np.random.default_rng(1), range(3 * DAY_ROWS)), False)
+        site = Site(store, day_count=0)
+        site.row_count = 3 * DAY_ROWS
+        site.check_history()
+
+
+def test_history_stays_in_memory_if_its_files_cannot_be_written(store, tmp_path):
+    (tmp_path / HISTORY_DIRECTORY).write_bytes(b"")
+    site = Site(store)
+    site.post_readings([7])
+    site.follow_store()
+    site.check_history()
+
+
+@pytest.mark.parametrize("can_write", [True, False])
+def test_large_site_is_built_by_child_processes(store, tmp_path, monkeypatch, built_ids, can_write):
+    monkeypatch.setattr(history_loader, "MIN_PARALLEL_READING_COUNT", 0)
+    if not can_write:
+        (tmp_path / HISTORY_DIRECTORY).write_bytes(b"")
+    Site(store).check_history()
+    assert built_ids == list(PARTITION[: 1 if can_write else 3])
+
+
+def test_expired_readings_still_mask_a_detector_that_moves_to_another_block(store, tmp_path):
+    site = Site(store, day_count=2, history_days=2)
+    for day in range(2, 8):
+        rows = range(day * DAY_ROWS, (day + 1) * DAY_ROWS)
+        site.post_readings(rows, "ae", factor=40 if day > 2 else 1)
+        site.post_readings(rows, "bcdfghijkl")
+        site.follow_store()
+    ScreeningFile(tmp_path, store).save_if_changed(site.loader.history)
+    history = site.start_loader([tuple("abcdgj"), tuple("efhikl")]).history
+    origin = START + INTERVAL_S * site.row_count
+    assert history.get_detector_flags(origin)["implausible"] == ["a", "e"]
+    (tmp_path / "screening.msgpack").unlink()
+    history = site.start_loader([tuple("abcdg"), tuple("efhijkl")]).history
+    assert "implausible" not in history.get_detector_flags(origin)
