@@ -27,6 +27,7 @@ from splitcast.worker.monitors.neighbor_problems import (
     list_neighbor_problems,
     list_route_problems,
 )
+from splitcast.worker.history_reader import get_loadable_end
 from splitcast.worker.runtime import SiteRuntime
 
 MIN_FREE_BYTES = 500_000_000
@@ -53,7 +54,8 @@ class SiteMonitor:
         self, runtime: SiteRuntime, checkpoints: CheckpointStore, readings: ReadingStore
     ) -> None:
         self.feed = FeedMonitor(readings.interval_s, checkpoints.directory.parent / STOP_DELAY_FILE)
-        self._losses = LossMonitor(checkpoints, readings, runtime.loader.history.latest_timestamp)
+        latest_reading = readings.get_latest_timestamp(get_loadable_end())
+        self._losses = LossMonitor(checkpoints, readings, latest_reading)
         self._saved_span: LostSpan | None = None
         self._runtime = runtime
         self._checkpoints = checkpoints
