@@ -25,6 +25,7 @@ from splitcast.errors import InputError, StorageError
 from splitcast.history.history import History
 from splitcast.history.site_history import SiteHistory
 from splitcast.protocol.clock import compute_phase
+from splitcast.region.blocks import partition_blocks
 from splitcast.schema.readings import ReadingBlock
 from splitcast.schema.time_grid import DAY_S, HOUR_S
 from splitcast.settings.annotations import read_annotations
@@ -448,12 +449,13 @@ def create_history_loader(
 ) -> HistoryLoader:
     """Return a loader whose new blocks are not loaded yet, or `previous` if it has none."""
     manifest = configuration.manifest
+    detector_ids = manifest.sites[configuration.site_id].detectors
     history = SiteHistory(
         manifest.parameters,
-        manifest.sites[configuration.site_id].detectors,
+        detector_ids,
         manifest.links,
         configuration.history_aliases,
-        None,
+        partition_blocks(detector_ids, manifest.links),
         previous.history.blocks if previous else (),
     )
     if previous:

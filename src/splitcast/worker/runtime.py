@@ -157,9 +157,7 @@ class SiteRuntime:
             loader = future.result()
             loader.load_changes()
             load_annotations(loader.history, configuration)
-        engine = previous.create_successor(
-            manifest, loader.history.blocks[0], options, read_instant()
-        )
+        engine = previous.create_successor(manifest, loader.history, options, read_instant())
         if self.network:
             self.network.replace_engine(engine, configuration)
         self.engine, self.loader = engine, loader
@@ -247,7 +245,7 @@ class SiteRuntime:
         engine = Engine(
             configuration.manifest,
             configuration.site_id,
-            self.loader.history.blocks[0],
+            self.loader.history,
             _build_engine_options(configuration, epoch),
             self._checkpoints.load(),
             create_incarnation(configuration.directory, epoch),
