@@ -95,8 +95,8 @@ def _add_annotation(directory: Path, detectors: str | None, **fields: Any) -> No
     interval_s = configuration.manifest.parameters.interval_s
     require_mounted_state(configuration.state_directory)
     with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
-        loader = create_history_loader(configuration, store)
-        loader.load_changes()
+        loader = create_history_loader(configuration, store, is_read_only=True)
+        loader.update_blocks()
     _, transform = plan_annotation(request, loader.history)
     edit_site(directory, partial(transform_file, name=ANNOTATIONS_FILE, transform=transform))
     for annotation in decode_annotations(transform(b"")):

@@ -63,7 +63,9 @@ class _Index(Struct):
 class HistoryFile:
     """Saves and maps the readings of one block. Only one thread at a time may use it."""
 
-    def __init__(self, state_directory: Path, block: History) -> None:
+    def __init__(self, state_directory: Path, block: History, is_read_only: bool = False) -> None:
+        """With `is_read_only`, saving and deleting do nothing."""
+        self._is_read_only = is_read_only
         name = xxhash.xxh3_128_hexdigest(msgpack.encode(block.detector_ids))
         self._data_path = state_directory / HISTORY_DIRECTORY / f"{name}.data"
         self.index_path = self._data_path.with_suffix(".index")
@@ -99,6 +101,8 @@ class HistoryFile:
             self._mapped = file, index
             return _map_readings(file, index, block.grid)
 
+        if self._is_read_only:
+            return
         try:
             block.exchange_readings(exchange)
         except OSError:
@@ -108,7 +112,7 @@ class HistoryFile:
     def delete_files(self) -> None:
         """Existing mappings stay valid."""
         self._mapped = None
-        for path in (self.index_path, self._data_path):
+        for path in () if self._is_read_only else (self.index_path, self._data_path):
             with suppress(OSError):
                 path.unlink()
 

@@ -89,9 +89,17 @@ class HistoryLoader:
     """Owns a `SiteHistory`, its files, and the version of the store that it has. Thread-safe."""
 
     def __init__(
-        self, store: ReadingStore, history: SiteHistory, previous: "HistoryLoader | None" = None
+        self,
+        store: ReadingStore,
+        history: SiteHistory,
+        previous: "HistoryLoader | None" = None,
+        is_read_only: bool = False,
     ) -> None:
-        """The blocks that `history` shares with that of `previous` keep their readings."""
+        """The blocks that `history` shares with that of `previous` keep their readings.
+
+        With `is_read_only`, as for a command beside the site, no file is changed.
+        """
+        self._is_read_only = is_read_only
         self.history = history
         self.future_timestamp: int | None = None  # of the newest reading, if it is not loaded
         self._store, self._state_directory = store, store.environment.directory.parent
@@ -114,10 +122,8 @@ class HistoryLoader:
         self._applied_version = 0  # the last one that load_recent_writes has added completely
         for block in history.blocks:
             if not (state := previous and previous._states.get(block)):
-                state, block.is_loaded = (
-                    _BlockState(HistoryFile(self._state_directory, block)),
-                    False,
-                )
+                state = _BlockState(HistoryFile(self._state_directory, block, is_read_only))
+                block.is_loaded = False
             self._states[block], block.after_copy = state, partial(self._save_block, block)
         if previous is None:
             self._accept_restored_screening()
@@ -187,7 +193,7 @@ class HistoryLoader:
             for block in blocks:
                 self._states[block].is_outdated = True
                 self._states[block].file.delete_files()
-            if self._is_large(blocks):
+            if self._is_large(blocks) and not self._is_read_only:
                 blocks = self._build_in_processes(blocks)
             self._build_blocks(blocks, self.load_changes)
             self._rewrite_version = rewrite_version
@@ -414,7 +420,8 @@ class HistoryLoader:
             for state in self._states.values():
                 state.is_outdated = True
                 state.file.delete_files()
-            self._screening_file.accept_restored_file()
+            if not self._is_read_only:
+                self._screening_file.accept_restored_file()
 
     def _needs_build(self, block: History) -> bool:
         if not block.is_loaded or block.needs_reload or self._states[block].is_outdated:
@@ -445,7 +452,10 @@ class HistoryLoader:
 
 
 def create_history_loader(
-    configuration: SiteConfiguration, store: ReadingStore, previous: HistoryLoader | None = None
+    configuration: SiteConfiguration,
+    store: ReadingStore,
+    previous: HistoryLoader | None = None,
+    is_read_only: bool = False,
 ) -> HistoryLoader:
     """Return a loader whose new blocks are not loaded yet, or `previous` if it has none."""
     manifest = configuration.manifest
@@ -466,7 +476,7 @@ def create_history_loader(
     else:
         ScreeningFile(configuration.state_directory, store).restore_annotations(history)
     load_annotations(history, configuration)
-    return HistoryLoader(store, history, previous)
+    return HistoryLoader(store, history, previous, is_read_only)
 
 
 def load_annotations(history: SiteHistory, configuration: SiteConfiguration) -> None:

@@ -75,7 +75,8 @@ class ScreeningFile:
 
     def restore_snapshots(self, blocks: Sequence[History], site_ids: tuple[str, ...]) -> None:
         """Call it before any of blocks gets a reading. site_ids are the detectors of all blocks."""
-        with suppress(OSError), self._path.open("rb") as file:
+        path = self._restored_path if self.has_restored_file() else self._path
+        with suppress(OSError), path.open("rb") as file:
             entries = _list_entries(file)
             for block in blocks:
                 snapshots = []

@@ -16,6 +16,7 @@ from splitcast.settings.subscription import get_subscription
 from splitcast.storage.common.environment import DATA_FILE
 from splitcast.storage.readings.store import MAP_SIZE, ReadingStore
 from splitcast.storage.steps.checkpoints import CheckpointStore
+from splitcast.worker.history_reader import get_loadable_end
 from splitcast.worker.monitors.feed_monitor import (
     STOP_DELAY_FILE,
     FeedMonitor,
@@ -27,7 +28,6 @@ from splitcast.worker.monitors.neighbor_problems import (
     list_neighbor_problems,
     list_route_problems,
 )
-from splitcast.worker.history_reader import get_loadable_end
 from splitcast.worker.runtime import SiteRuntime
 
 MIN_FREE_BYTES = 500_000_000
