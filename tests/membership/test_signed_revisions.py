@@ -2,6 +2,8 @@
 
 import json
 import shutil
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -282,3 +284,27 @@ def test_first_join_needs_the_right_fingerprint(region):
     with pytest.raises(InputError, match="not signed by the trusted key"):
         region.join("c", trust="0" * 64)
     assert not Path("c/region.toml").exists()
+
+
+def test_restored_site_follows_revisions_but_has_no_policy(region):
+    region.join("a", "--accept-neighbors")
+    invoke("site backup a backup.tar")
+    shutil.rmtree("a")
+    invoke("site restore a backup.tar")
+    invoke("site refresh a")
+    assert get_peer_ids("a") == set()
+    invoke(f"site join a {region.url} --yes")
+    assert get_peer_ids("a") == {"b"}
+
+
+def test_approval_publishes_no_own_detector_in_the_joined_manifest():
+    manifest = read_manifest(Path("a/region.toml"))
+    invoke(f"site update a --detectors {write_detectors('a', 8)}")
+    invoke("site approve a --yes")
+    assert read_manifest(Path("a/region.toml")) == manifest
+
+
+def test_site_that_follows_no_revisions_loads_nothing_for_them():
+    code = "import sys, splitcast.cli.run; print(*sys.modules)"
+    modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
+    assert {"cryptography", "urllib.request", "splitcast.region.downloads"}.isdisjoint(modules)

@@ -136,7 +136,7 @@ def _restore_directory(
         click.echo(
             "The backup's tokens and approvals are not restored, since some may have been revoked. "
             "`splitcast site token` prints the new tokens; approve the neighbors with `splitcast "
-            f"site join {quoted_directory} MANIFEST`. If nothing was revoked, restore with "
+            f"site join {quoted_directory} MANIFEST_OR_URL`. If nothing was revoked, restore with "
             f"--restore-access into a directory without {SETTINGS_FILE}."
         )
     if not dry_run:

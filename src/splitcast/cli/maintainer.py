@@ -15,9 +15,9 @@ from splitcast.cli.options import EXISTING_FILE, NEW_DIRECTORY, PORT
 from splitcast.cli.signals import interrupt_on_termination
 from splitcast.errors import InputError
 from splitcast.region.card_requests import Invitation
+from splitcast.region.certificates import validate_identities
 from splitcast.region.downloads import normalize_url
 from splitcast.region.manifest_file import read_manifest, validate_site_id
-from splitcast.region.membership import validate_identities
 from splitcast.region.publishing import DEFAULT_VALIDITY_DAYS, RevisionPublisher, get_key_path
 from splitcast.region.signed_files import (
     generate_maintainer_key,

@@ -9,6 +9,7 @@ import click
 from splitcast.cli.options import EXISTING_FILE
 from splitcast.errors import InputError
 from splitcast.region import membership
+from splitcast.region.certificates import validate_identities
 from splitcast.region.link_suggestions import suggest_links
 from splitcast.region.manifest import Manifest, compute_manifest_digest
 from splitcast.region.manifest_file import read_manifest, write_manifest
@@ -65,7 +66,7 @@ def add_sites(
         errors.append(str(error))
     if errors:
         raise InputError("\n".join(errors))
-    membership.validate_identities(manifest)
+    validate_identities(manifest)
     manifest = membership.add_links(membership.connect_new_owners(previous, manifest), given_links)
     given_ends = {(link.from_detector, link.to_detector) for link in given_links}
     other_ends = {(link.from_detector, link.to_detector) for link in manifest.links} - given_ends

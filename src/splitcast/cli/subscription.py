@@ -27,6 +27,7 @@ from splitcast.region.downloads import (
     normalize_url,
 )
 from splitcast.region.fingerprints import normalize_fingerprint
+from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
 from splitcast.region.membership import CARD_FILE, read_card
 from splitcast.settings.approval import (
     Recipient,
@@ -199,7 +200,7 @@ def approve_neighbors(directory: Path, fingerprints: tuple[str, ...], yes: bool)
 
     def install_files(files: Path) -> None:
         review_files(files)
-        install_manifest(files, load_site_configuration(files).manifest, selected)
+        install_manifest(files, read_manifest(files / MANIFEST_FILE), selected)
 
     selected = select_recipients(edit_site(directory, review_files), fingerprints, yes)
     change_peers(directory, install_files)

@@ -13,6 +13,8 @@ from cryptography.hazmat.primitives.asymmetric import ec, ed25519
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from splitcast.errors import InputError
+from splitcast.region.fingerprints import compute_fingerprint
+from splitcast.region.manifest import Manifest
 
 # Certificates are pinned, so expiry adds no security, and a wrong wall clock must not cut an edge.
 NOT_BEFORE = datetime(2000, 1, 1, tzinfo=UTC)
@@ -57,6 +59,19 @@ def validate_certificate(certificate_pem: str, site_id: str) -> None:
         raise InputError(f"site {site_id!r} has an invalid certificate: {error}") from error
     if is_authority:
         raise InputError(f"site {site_id!r} has a CA certificate; expected an end-entity one")
+
+
+def validate_identities(manifest: Manifest) -> None:
+    """Require that every site has a certificate, and that each one identifies a single site."""
+    owners: dict[str, str] = {}
+    for site_id, site in manifest.sites.items():
+        if not (site.certificates or site.revoked):
+            raise InputError(f"site {site_id!r} has no certificate")
+        for certificate_pem in site.certificates:
+            validate_certificate(certificate_pem, site_id)
+            owner_id = owners.setdefault(compute_fingerprint(certificate_pem), site_id)
+            if owner_id != site_id:
+                raise InputError(f"sites {owner_id!r} and {site_id!r} list the same certificate")
 
 
 def read_certificate(identity_path: Path) -> str:

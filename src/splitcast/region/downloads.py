@@ -5,10 +5,12 @@ The requests use the proxy that `http_proxy` or `https_proxy` names, and follow 
 
 import hashlib
 import http.client
+import ssl
 import time
 import urllib.request
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import cache
 from urllib.parse import urlsplit
 
 from splitcast.errors import InputError, SplitcastError
@@ -59,7 +61,8 @@ def open_url(
     opener = urllib.request.OpenerDirector()
     opener.add_handler(urllib.request.ProxyHandler())
     opener.add_handler(urllib.request.HTTPHandler())
-    opener.add_handler(urllib.request.HTTPSHandler())
+    if url.lower().startswith("https:"):
+        opener.add_handler(urllib.request.HTTPSHandler(context=_get_tls_context()))
     opener.add_handler(urllib.request.UnknownHandler())
     request = urllib.request.Request(url, body, {"Cache-Control": "max-age=0"} | (headers or {}))
     try:
@@ -86,6 +89,11 @@ def iterate_chunks(response: http.client.HTTPResponse) -> Iterator[bytes]:
 def download_file(url: str) -> bytes:
     with open_url(url) as response:
         return b"".join(iterate_chunks(response))
+
+
+@cache  # loading the system's authorities takes longer than a poll
+def _get_tls_context() -> ssl.SSLContext:
+    return ssl.create_default_context()
 
 
 def _describe_refusal(response: http.client.HTTPResponse) -> str:

@@ -8,9 +8,7 @@ from msgspec import Struct
 from msgspec.structs import astuple, replace
 
 from splitcast.errors import InputError
-from splitcast.region.certificates import validate_certificate
 from splitcast.region.detector_ids import build_aliases
-from splitcast.region.fingerprints import compute_fingerprint
 from splitcast.region.manifest import KeyEndorsement, Link, Manifest, SiteEntry
 from splitcast.region.topology import group_neighbors
 from splitcast.region.topology_files import Coordinates
@@ -55,19 +53,6 @@ def read_card(path: Path) -> SiteCard:
 
 def get_detector_owners(manifest: Manifest) -> dict[str, str]:
     return {key: site_id for site_id, site in manifest.sites.items() for key in site.detectors}
-
-
-def validate_identities(manifest: Manifest) -> None:
-    """Require that every site has a certificate, and that each one identifies a single site."""
-    owners: dict[str, str] = {}
-    for site_id, site in manifest.sites.items():
-        if not (site.certificates or site.revoked):
-            raise InputError(f"site {site_id!r} has no certificate")
-        for certificate_pem in site.certificates:
-            validate_certificate(certificate_pem, site_id)
-            owner_id = owners.setdefault(compute_fingerprint(certificate_pem), site_id)
-            if owner_id != site_id:
-                raise InputError(f"sites {owner_id!r} and {site_id!r} list the same certificate")
 
 
 def update_detectors(manifest: Manifest, cards: Collection[SiteCard]) -> Manifest:

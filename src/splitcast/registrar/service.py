@@ -11,9 +11,9 @@ from typing import NamedTuple
 
 from splitcast.errors import InputError, SplitcastError, StorageError
 from splitcast.region.card_requests import CardRequest, SignedRequest
+from splitcast.region.certificates import validate_identities
 from splitcast.region.manifest import Manifest
 from splitcast.region.manifest_file import read_manifest, write_manifest
-from splitcast.region.membership import validate_identities
 from splitcast.region.publishing import RevisionPublisher, get_key_path
 from splitcast.registrar.admission import (
     CardBatch,

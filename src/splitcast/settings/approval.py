@@ -7,12 +7,12 @@ from typing import Literal
 from msgspec.structs import replace
 
 from splitcast.errors import InputError
-from splitcast.region.certificates import read_certificate
+from splitcast.region.certificates import read_certificate, validate_identities
 from splitcast.region.documents import get_document_directory
 from splitcast.region.fingerprints import compute_fingerprint
 from splitcast.region.manifest import Manifest, get_published_manifest, replace_speed_unit
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest, write_manifest
-from splitcast.region.membership import CARD_FILE, read_card, validate_identities
+from splitcast.region.membership import CARD_FILE, read_card
 from splitcast.region.parameters import validate_parameter_change
 from splitcast.region.topology import extract_site_manifests
 from splitcast.schema.quantities import UNSPECIFIED_UNIT

@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from splitcast.region.documents import get_document_directory
+from splitcast.region.membership import CARD_FILE
 from splitcast.schema.problems import Problem
 from splitcast.settings.site_configuration import SUBSCRIPTION_FILE, SiteConfiguration
 from splitcast.system.files import PRIVATE_MODE, read_toml, write_toml
@@ -87,6 +88,11 @@ def write_subscription(directory: Path, subscription: Subscription) -> None:
     write_toml(directory / SUBSCRIPTION_FILE, subscription, PRIVATE_MODE)
 
 
+def end_consent_policy(directory: Path) -> None:
+    if subscription := read_subscription(directory):
+        write_subscription(directory, replace(subscription, accept_neighbors=False))
+
+
 def compute_card_digest(directory: Path) -> str:
-    content = (get_document_directory(directory) / "card.toml").read_bytes()
+    content = (get_document_directory(directory) / CARD_FILE).read_bytes()
     return hashlib.sha256(content).hexdigest()

@@ -43,6 +43,7 @@ from splitcast.settings.site_configuration import (
     write_settings,
 )
 from splitcast.settings.site_files import copy_cached_documents, lock_site_files
+from splitcast.settings.subscription import end_consent_policy
 from splitcast.storage.backup.salvage import Losses
 from splitcast.storage.backup.store_restore import (
     SCREENING_NAME,
@@ -233,6 +234,7 @@ def restore_backup(
             _set_weights_source(staging, result.weights_path)
         if SETTINGS_FILE in result.restored_files and not restore_access:
             write_settings(staging, reset_access(load_site_configuration(staging).settings))
+            end_consent_policy(staging)  # it would approve a neighbor that was blocked since
         with closing(CheckpointStore(staging / STATE_DIRECTORY)) as checkpoints:
             checkpoints.readings_mark = _create_readings_mark(site_directory, result.readings)
             checkpoints.mark_restored()
