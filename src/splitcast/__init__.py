@@ -3,6 +3,8 @@
 import os
 from contextlib import suppress
 
+__version__ = "0.7.0.dev0"
+
 # The matrices are too small to gain from BLAS threads, and each thread costs memory in every site.
 # OpenBLAS reads this variable when NumPy is first imported.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")

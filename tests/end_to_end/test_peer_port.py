@@ -10,13 +10,8 @@ import psutil
 import pytest
 
 from splitcast.cluster.inventory import build_inventory
-from splitcast.protocol.messages import (
-    HEADER_SIZE,
-    HELLO_SIZE,
-    Hello,
-    compute_edge_digest,
-    encode_hello,
-)
+from splitcast.protocol.codec import FIRST_FRAME_SIZE, HELLO_SIZE, encode_hello
+from splitcast.protocol.messages import Hello, compute_edge_digest
 from splitcast.region.certificates import generate_peer_identity
 from splitcast.settings.site_configuration import load_site_configuration
 from splitcast.transport.machine import MAX_INBOUND_ATTEMPTS
@@ -86,24 +81,24 @@ def test_only_neighbor_certificates_are_accepted(region, tmp_path):
 def test_neighbor_with_other_parameters_gets_no_embedding(region):
     identity_path = region.configurations["b"].identity_path
     received = exchange_bytes(region, identity_path, encode_hello(Hello(1, 1)))
-    assert len(received) <= HELLO_SIZE + HEADER_SIZE
+    assert len(received) <= HELLO_SIZE + FIRST_FRAME_SIZE
     wait_until(lambda: get_neighbor(region, "b")["connection"] == "manifest_mismatch")
 
 
 def test_neighbor_with_the_previous_wire_version_gets_no_embedding(region):
     configuration = region.configurations["b"]
     hello = encode_hello(Hello(compute_edge_digest(configuration.manifest.parameters), 1))
-    received = exchange_bytes(region, configuration.identity_path, b"\x02" + hello[1:])
-    assert len(received) <= HELLO_SIZE + HEADER_SIZE
+    received = exchange_bytes(region, configuration.identity_path, b"\x05" + hello[1:])
+    assert len(received) <= HELLO_SIZE + FIRST_FRAME_SIZE
     wait_until(lambda: get_neighbor(region, "b")["connection"] == "version_mismatch")
-    assert "wire format version 2" in get_neighbor(region, "b")["connection_error"]
+    assert "wire format version 5" in get_neighbor(region, "b")["connection_error"]
     assert_training(region)
 
 
 def test_malformed_frames_close_only_that_edge(region):
     configuration = region.configurations["b"]
     hello = encode_hello(Hello(compute_edge_digest(configuration.manifest.parameters), 1))
-    exchange_bytes(region, configuration.identity_path, hello + b"\x01\xff" * 5_000_000)
+    exchange_bytes(region, configuration.identity_path, hello + b"\x06\xff" * 5_000_000)
     wait_until(
         lambda: "unknown frame flags" in (get_neighbor(region, "b")["connection_error"] or "")
     )

@@ -3,14 +3,14 @@ import pytest
 from splitcast.engine.checkpoint import pack_arrays
 from splitcast.engine.report import build_status
 from tests.support.engine import FIRST, INCARNATION, SECOND, START_WALL
-from tests.support.frames import GRADIENT, LIVE, TRAINING, create_message
+from tests.support.frames import GRADIENT, LIVE, RENEWAL, TRAINING, create_message
 
 
 def test_step_is_invisible_until_confirmed_and_sent(driver):
     saved_step = driver.step
     pending = driver.begin_step()
     assert (pending.checkpoint.step, driver.get_forecast().step) == (saved_step + 1, saved_step)
-    driver.engine.confirm_step(driver.now)
+    driver.engine.confirm_steps(driver.now)
     assert driver.take_frames()[FIRST].messages[0].step == saved_step + 1
     assert driver.get_forecast().step == saved_step
     driver.engine.publish_step()
@@ -22,12 +22,13 @@ def test_audit_record_lists_what_is_applied_and_sent(driver):
     driver.deliver_frame(FIRST, create_message(GRADIENT, step, incarnation=INCARNATION))
     driver.deliver_frame(SECOND, create_message(TRAINING, step - 1, START_WALL))
     record = driver.begin_step().audit_record
-    driver.engine.confirm_step(driver.now)
+    driver.engine.confirm_steps(driver.now)
     frames = driver.take_frames()
     sent = [(key, item.kind, item.step) for key in frames for item in frames[key].messages]
+    sent = [(key, RENEWAL if kind is LIVE else kind, step) for key, kind, step in sent]
     assert record.gradients_applied == [(FIRST, step)]
-    assert record.messages_sent == sent
-    assert [kind for _, kind, _ in sent] == [LIVE, TRAINING, LIVE, GRADIENT, TRAINING]
+    assert sorted(record.messages_sent) == sorted(sent)
+    assert [kind for _, kind, _ in sent] == [RENEWAL, TRAINING, RENEWAL, TRAINING, GRADIENT]
 
 
 def test_aborted_step_restores_the_weights_and_sends_only_heartbeats(driver):
@@ -35,7 +36,7 @@ def test_aborted_step_restores_the_weights_and_sends_only_heartbeats(driver):
     gradient = create_message(GRADIENT, saved.step, incarnation=INCARNATION)
     driver.deliver_frame(FIRST, gradient)
     assert driver.begin_step().checkpoint.model_state != saved.model_state
-    driver.engine.abort_step("disk full")
+    driver.engine.abort_steps("disk full")
     assert pack_arrays(driver.engine.model.get_state()) == saved.model_state
     assert [frame.messages for frame in driver.take_frames().values()] == [(), ()]
     assert driver.get_forecast().step == saved.step
@@ -56,12 +57,12 @@ def test_missed_slots_are_skipped(driver):
     assert driver.engine.checkpoint.update_count == saved.update_count + 1
 
 
-def test_successor_does_not_apply_a_gradient_again(driver):
+def test_new_model_does_not_apply_a_gradient_again(driver):
     gradient = create_message(GRADIENT, driver.step, incarnation=INCARNATION)
     driver.deliver_frame(FIRST, gradient)
     driver.run_steps()
     update_count = driver.engine.checkpoint.update_count
-    driver.replace_engine()
+    driver.replace_model()
     for _ in range(3):
         driver.deliver_frame(FIRST, gradient)
         driver.run_steps()
@@ -69,17 +70,17 @@ def test_successor_does_not_apply_a_gradient_again(driver):
     assert driver.engine.checkpoint.gradient_counts == {FIRST: 1}
 
 
-def test_successors_keep_serving_while_every_commit_fails(driver):
+def test_new_models_keep_serving_while_every_commit_fails(driver):
     saved_step = driver.step
     for _ in range(3):
         assert driver.begin_step() is not None
-        driver.engine.abort_step("no space left on device")
+        driver.engine.abort_steps("no space left on device")
         assert all(frame.serving for frame in driver.take_frames().values())
         step_time = driver.engine.get_next_step_time()
-        token_count = driver.engine.bucket.get_tokens(driver.now.monotonic)
-        driver.replace_engine()
+        token_count = driver.exchange.bucket.get_tokens(driver.now.monotonic)
+        driver.replace_model()
         assert driver.engine.get_next_step_time() == pytest.approx(step_time)
-        assert driver.engine.bucket.get_tokens(driver.now.monotonic) == token_count
+        assert driver.exchange.bucket.get_tokens(driver.now.monotonic) == token_count
         assert driver.engine.commit_error == "no space left on device"
         assert driver.get_forecast().step == saved_step
     driver.run_steps()

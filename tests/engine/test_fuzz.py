@@ -2,39 +2,27 @@
 
 import os
 import random
-from itertools import accumulate
 
 import numpy as np
 import pytest
 
 from splitcast.engine.checkpoint import Provenance, SavedState
 from splitcast.engine.report import build_status
-from splitcast.protocol.messages import (
-    HEADER_SIZE,
-    MESSAGE_SIZES,
-    ROW_SIZE,
-    ProtocolError,
-    decode_frames,
-    encode_frame,
-)
+from splitcast.protocol.codec import FrameDecoder, FrameEncoder
+from splitcast.protocol.messages import Hello, ProtocolError
 from tests.support.engine import FIRST, INCARNATION, SECOND, START_WALL, EngineDriver
-from tests.support.frames import GRADIENT, LIVE, TRAINING, create_frame, create_message
+from tests.support.frames import GRADIENT, LIVE, TRAINING, create_message
 
 SEED_COUNT = int(os.environ.get("SPLITCAST_FUZZ_SEEDS", "4"))
 STEP_COUNT = 50
 INPUTS_PER_STEP = 40
-MAX_FRAME_SIZE = HEADER_SIZE + sum(MESSAGE_SIZES.values()) + ROW_SIZE  # with speeds
-MESSAGE_OFFSETS = list(accumulate(MESSAGE_SIZES.values(), initial=HEADER_SIZE))[:-1]
-FIELD_OFFSETS = (
-    *range(2, HEADER_SIZE, 8),
-    *(start + 8 * index for start in MESSAGE_OFFSETS for index in range(3)),
-)
 
 
 def mutate_frame(data, generator):
     data = bytearray(data)
     for _ in range(generator.choice((0, 1, 1, 3))):
-        offset = generator.choice(FIELD_OFFSETS)
+        # The long header has 64-bit fields from byte 2 on, and each message begins with its own.
+        offset = generator.choice((*range(2, 50, 8), generator.randrange(2, len(data) - 8)))
         value = int.from_bytes(data[offset : offset + 8], "little")
         change = generator.getrandbits(generator.randint(1, 64))
         value = generator.choice((0, -1, 2**63, 2**63 - 1, change, value + change, value - change))
@@ -43,7 +31,7 @@ def mutate_frame(data, generator):
         data[generator.randrange(len(data))] = generator.randrange(256)
     match generator.randrange(20):
         case 0:
-            data[1] = generator.randrange(64)
+            data[1] = generator.randrange(256)
         case 1:
             del data[generator.randrange(len(data)) :]
         case 2:
@@ -54,22 +42,20 @@ def mutate_frame(data, generator):
 def deliver_mutated_frame(driver, generator):
     neighbor_id = generator.choice((FIRST, SECOND))
     if generator.random() < 0.2:
-        driver.engine.open_edge(neighbor_id, driver.now)
+        driver.exchange.open_edge(neighbor_id)
     value = 10 ** generator.uniform(-30, 9)
     messages = [
         create_message(kind, driver.step, START_WALL, INCARNATION, value)
         for kind in (LIVE, GRADIENT, TRAINING)
     ]
-    data = mutate_frame(encode_frame(driver.create_frame(*messages)), generator)
+    frame = driver.create_frame(*messages, terms=driver.get_terms(neighbor_id))
+    data = mutate_frame(FrameEncoder(0.5).encode_frame(frame), generator)
     try:
-        frames, remainder = decode_frames(data)
+        frames = FrameDecoder(0.5, Hello(0, 7, generator.choice((7, 7, 7, 8)))).decode_frames(data)
     except ProtocolError:
         return
-    assert len(remainder) < MAX_FRAME_SIZE
-    sizes = [len(encode_frame(create_frame(messages=frame.messages))) for frame in frames]
-    assert sum(sizes) + len(remainder) == len(data)
     for frame in frames:
-        driver.engine.receive_frame(neighbor_id, frame, driver.now)
+        driver.exchange.receive_frame(neighbor_id, frame, driver.now)
 
 
 @pytest.mark.filterwarnings("error")
@@ -87,6 +73,7 @@ def test_mutated_frames_never_stop_training_or_serving(seed):
             assert build_status(driver.engine, driver.now).step > previous_step
             values = driver.get_forecast().values
             assert 0 <= values.min() <= values.max() < 1000
-        assert all(len(item.training_messages) <= 8 for item in driver.engine.neighbors.values())
+        for item in driver.engine.neighbors.values():
+            assert len(item.training_messages) <= 8 and len(item.shared_messages) <= 40
     assert driver.engine.checkpoint.update_count >= STEP_COUNT - 5
     assert all(np.isfinite(array).all() for array in driver.engine.model.get_state().values())

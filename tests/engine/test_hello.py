@@ -2,15 +2,13 @@ import pytest
 from msgspec.structs import replace
 
 from splitcast.engine.checkpoint import Provenance, SavedState
-from splitcast.engine.hello import EpochError, accept_hello, create_hello
-from splitcast.protocol.messages import PeerRecord
+from splitcast.protocol.messages import EpochError, PeerRecord
 from tests.support.engine import FIRST, INCARNATION, SECOND, START_WALL, EngineDriver
 
 
 def deliver_hello(driver, neighbor_id=FIRST, **fields):
-    accept_hello(
-        driver.engine, neighbor_id, replace(create_hello(driver.engine, neighbor_id), **fields)
-    )
+    hello, _ = driver.exchange.create_hello(neighbor_id, driver.now)
+    driver.exchange.accept_hello(neighbor_id, replace(hello, **fields))
 
 
 def restart_engine(driver):
@@ -41,7 +39,7 @@ def test_hello_returns_the_newest_received_step_across_a_restart():
     step = driver.step
     driver.deliver_live_embedding(FIRST, step, wall=START_WALL + 3.5)
     driver.run_steps()
-    record = create_hello(restart_engine(driver).engine, FIRST).receiver_record
+    record = restart_engine(driver).exchange.create_hello(FIRST, driver.now)[0].receiver_record
     assert record == PeerRecord(0, 7, step, START_WALL + 3)
 
 
@@ -52,7 +50,7 @@ def test_hello_returns_the_newest_received_step_across_a_restart():
 def test_later_step_of_another_incarnation_reveals_a_lost_span(incarnation, step_count, is_lost):
     driver = restart_engine(EngineDriver().start_serving())
     saved = driver.engine.checkpoint
-    driver.start_serving().replace_engine()
+    driver.start_serving().replace_model()
     record = PeerRecord(0, incarnation, saved.step + step_count, START_WALL + 60)
     deliver_hello(driver, receiver_record=record)
     deliver_hello(driver, SECOND, receiver_record=replace(record, saved_step=record.saved_step - 1))

@@ -12,7 +12,7 @@ def test_step_from_before_an_interval_does_not_restore_the_previous_origin(drive
     driver.advance_time(START_WALL + interval_s + 0.5 - driver.now.wall)
     renewed = driver.get_forecast()
     assert renewed.origin == START_WALL + interval_s
-    driver.engine.confirm_step(driver.now)
+    driver.engine.confirm_steps(driver.now)
     driver.engine.publish_step()
     forecast = driver.get_forecast()
     assert forecast.step > renewed.step

@@ -35,7 +35,7 @@ def test_inputs_are_omitted_one_by_one_while_no_step_is_saved(strict):
         states += [] if state in states else [state]
         expiry_time = driver.engine.publisher.get_expiry_time()
         if driver.begin_step():
-            driver.engine.abort_step("no space left on device")
+            driver.engine.abort_steps("no space left on device")
         assert driver.now.monotonic < expiry_time
     assert states == [
         ("joint", {FIRST: step - 1, SECOND: step}, ()),
@@ -65,7 +65,8 @@ def test_expired_forecast_becomes_the_fallback_without_a_prediction(driver, monk
 
 
 def test_input_that_would_expire_before_the_next_step_is_renewed(driver):
-    driver.engine._phase = 0.9
+    driver.deliver_frame(FIRST)  # its terms set the phase
+    driver.exchange.phase = 0.9
     driver.run_steps(2)
     driver.deliver_live_embedding(FIRST, driver.step - 1)
     driver.run_steps()
@@ -113,12 +114,12 @@ def test_late_site_readmits_a_flapping_neighbor_when_steady_or_reconnected(drive
         return states
 
     assert run_steps("+-+-+-+") == "+-+-+-+"
-    driver.engine.open_edge(FIRST, driver.now)
+    driver.exchange.open_edge(FIRST)
     monkeypatch.setattr(driver.engine.shedder, "is_shedding", lambda: True)
     assert run_steps("++-++-++-+++++") == "++-++---------"
     assert build_status(driver.engine, driver.now).neighbors[FIRST].state == "flapping"
     assert run_steps("++-+") == "++--"
-    driver.engine.open_edge(FIRST, driver.now)
+    driver.exchange.open_edge(FIRST)
     assert run_steps("+") == "+"
 
 
@@ -204,7 +205,7 @@ def test_replay_origin_is_the_newest_known_in_the_region():
 def test_replay_origin_returns_if_its_reading_is_removed_or_only_echoed(offset_s, distance):
     driver = EngineDriver(replay=True).start_serving()
     for neighbor_id in (FIRST, SECOND):
-        driver.engine.open_edge(neighbor_id, driver.now)
+        driver.exchange.open_edge(neighbor_id)
     driver.deliver_live_embedding(SECOND, driver.step, START_WALL - 600)
     driver.deliver_live_embedding(FIRST, driver.step, START_WALL - 300, origin_distance=2)
     frames = driver.run_steps()
@@ -257,7 +258,7 @@ def test_removal_of_an_origin_is_announced_also_after_a_restart(cause):
     driver.deliver_live_embedding(FIRST, driver.step, START_WALL - 300)
     driver.deliver_live_embedding(SECOND, driver.step, START_WALL - 300, origin_distance=1)
     if cause == "block":
-        driver.engine.discard_neighbor(FIRST, driver.now)
+        driver.exchange.discard_neighbor(FIRST, driver.now)
     elif cause == "neighbor":
         driver.deliver_live_embedding(FIRST, driver.step, START_WALL - 600)
     else:

@@ -9,14 +9,14 @@ from tests.support.frames import GRADIENT, LIVE, TRAINING, create_message
 def test_replayed_and_reordered_frames_are_rejected(driver):
     older, newer = driver.create_frame(), driver.create_frame()
     frames = (newer, newer, older, driver.create_frame(incarnation=8, monotonic=0.0), newer)
-    results = [driver.engine.receive_frame(FIRST, frame, driver.now) for frame in frames]
+    results = [driver.exchange.receive_frame(FIRST, frame, driver.now) for frame in frames]
     assert results == [True, False, False, True, False]
 
 
 def test_new_session_recovers_from_an_absurd_send_time(driver):
     driver.deliver_frame(FIRST, monotonic=1e12)
     assert not driver.deliver_frame(FIRST)
-    driver.engine.open_edge(FIRST, driver.now)
+    driver.exchange.open_edge(FIRST)
     assert driver.deliver_frame(FIRST)
 
 
@@ -32,7 +32,7 @@ def test_invalid_message_is_dropped_and_counted(driver, fields, reason):
     message = create_message(LIVE, **{"step": driver.step, "origin": START_WALL} | fields)
     driver.deliver_frame(FIRST, message)
     driver.run_steps()
-    assert driver.engine.drop_counts == {reason: 1}
+    assert driver.exchange.drop_counts == {reason: 1}
     assert driver.get_forecast().mode == "local_only"
 
 
@@ -46,7 +46,7 @@ def test_large_jump_needs_a_second_frame(driver):
 @pytest.mark.parametrize("region_time", [-1.0, 400 * 86400, 1e9])
 def test_out_of_range_time_is_rejected(driver, region_time):
     assert not driver.deliver_frame(FIRST, region_time=region_time)
-    assert driver.engine.drop_counts == {"frame_time_out_of_range": 1}
+    assert driver.exchange.drop_counts == {"frame_time_out_of_range": 1}
 
 
 def test_repeated_jumps_cannot_exclude_a_site_that_lost_its_state(driver):

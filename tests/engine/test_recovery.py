@@ -12,7 +12,7 @@ from splitcast.engine.recovery import POLL_INTERVAL_S
 from splitcast.engine.report import build_status
 from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
-from splitcast.protocol.messages import PeerRecord, decode_frames
+from splitcast.protocol.messages import PeerRecord
 from splitcast.schema.instant import Instant
 from splitcast.schema.region_parameters import RegionParameters
 from tests.support.engine import FIRST, INCARNATION, SECOND, EngineDriver
@@ -47,10 +47,10 @@ def test_lost_site_resumes_above_the_step_that_its_neighbor_remembers():
 
 def test_echoed_step_extrapolates_earlier_incarnations_only(driver):
     region_time = driver.get_region_time()
-    driver.deliver_frame(FIRST, incarnation=1, region_time=region_time)
+    driver.deliver_frame(FIRST, incarnation=1, region_time=region_time, serving=False)
     assert driver.run_steps()[FIRST].receiver_step == 0
     driver.advance_time(9.5)
-    driver.deliver_frame(FIRST, incarnation=2, region_time=region_time + 50)
+    driver.deliver_frame(FIRST, incarnation=2, region_time=region_time + 50, serving=False)
     assert driver.run_steps()[FIRST].receiver_step == int(2 * region_time) + 20
 
 
@@ -92,7 +92,7 @@ def test_single_frame_is_remembered_across_a_restart_and_returned_at_once(driver
     driver.run_steps()
     assert driver.step < 300
     restarted = EngineDriver(SavedState(Provenance.SAVED, driver.engine.checkpoint))
-    [frame], _ = decode_frames(restarted.engine.open_edge(FIRST, restarted.now))
+    _, frame = restarted.exchange.create_hello(FIRST, restarted.now)
     assert frame.receiver_step == 18_000
 
 
@@ -127,15 +127,13 @@ def test_short_pause_at_the_end_of_the_listening_time_extends_it():
 def test_only_a_recovering_neighbor_is_answered_and_only_within_the_budget(driver):
     engine = driver.engine
     driver.deliver_frame(FIRST, serving=True)
-    assert engine.answer_neighbor(FIRST, driver.now) == {}
+    assert engine.exchange.answer_neighbor(FIRST, driver.now) == {}
     driver.deliver_frame(FIRST, serving=False, incarnation=12345)
-    token_count = engine.bucket.get_tokens(driver.now.monotonic)
-    data = engine.answer_neighbor(FIRST, driver.now)[FIRST]
-    [frame], _ = decode_frames(data)
+    token_count = engine.exchange.bucket.get_tokens(driver.now.monotonic)
+    frame = engine.exchange.answer_neighbor(FIRST, driver.now)[FIRST]
     assert (frame.receiver_incarnation, frame.messages) == (12345, ())
-    assert engine.bucket.get_tokens(driver.now.monotonic) < token_count - len(data)
-    engine.bucket.charge_bytes(token_count)
-    assert engine.answer_neighbor(FIRST, driver.now) == {}
+    engine.exchange.bucket.charge_bytes(token_count)
+    assert engine.exchange.answer_neighbor(FIRST, driver.now) == {}
 
 
 def start_driver(saved_state, wall_offset_s, **options):
@@ -218,7 +216,7 @@ def test_jump_of_400_days_is_rejected_also_after_its_site_restarts(age_days, wal
 
 def test_start_with_a_wrong_wall_clock_excludes_no_site_years_later(driver):
     assert deliver_clock(start_driver(SavedState(), 3650 * 86400).start_serving(), driver)
-    driver.replace_engine()
+    driver.replace_model()
     driver.run_steps()
     saved_state = SavedState(Provenance.SAVED, driver.engine.checkpoint)
     relay = start_driver(saved_state, 800 * 86400).start_serving()
@@ -291,7 +289,7 @@ def test_site_that_restarts_on_a_failing_disk_serves(driver):
     restarted = EngineDriver(SavedState(Provenance.SAVED, driver.engine.checkpoint))
     for _ in range(60):
         if restarted.begin_step():
-            restarted.engine.abort_step("Input/output error")
+            restarted.engine.abort_steps("Input/output error")
     assert restarted.get_forecast() is not None
 
 
@@ -341,8 +339,8 @@ def test_blocked_neighbor_leaves_the_forecast_and_origin_of_a_replaced_engine():
     driver.deliver_live_embedding(FIRST, driver.step)
     driver.run_steps()
     assert driver.get_forecast().mode == "partial" and driver.get_forecast().origin > own_origin
-    driver.replace_engine()
-    driver.engine.discard_neighbor(FIRST, driver.now)
+    driver.replace_model()
+    driver.exchange.discard_neighbor(FIRST, driver.now)
     assert (driver.get_forecast().mode, driver.get_forecast().origin) == ("local_only", own_origin)
     driver.run_steps()
     assert driver.engine.checkpoint.replay_origins == ()
@@ -364,12 +362,13 @@ def test_saved_step_is_served_at_once_with_changed_detectors(driver):
     saved_state = SavedState(Provenance.SAVED, engine.checkpoint)
     expected = driver.step, site.detectors
 
-    driver.engine = engine.create_successor(manifest, history, engine.options, driver.now)
+    engine.reconfigure(manifest, history, engine.options, driver.now)
     assert (driver.get_forecast().step, driver.get_forecast().detector_ids) == expected
 
     driver.engine = Engine(
         manifest, "s000", history, engine.options, saved_state, INCARNATION, driver.now
     )
+    driver.exchange = driver.engine.exchange
     for neighbor_id in (FIRST, SECOND):
         driver.deliver_frame(neighbor_id)
     assert driver.begin_step() is None

@@ -13,8 +13,8 @@ def list_kept_batches(kept_count):
 
 def run_late_step(driver, lateness_s):
     driver.advance_time(driver.engine.get_next_step_time() - driver.now.monotonic + lateness_s)
-    pending = driver.engine.run_step(driver.now)
-    driver.engine.confirm_step(driver.now)
+    [pending] = driver.engine.run_steps(driver.now)
+    driver.engine.confirm_steps(driver.now)
     kinds = {message.kind for message in driver.take_frames()[FIRST].messages}
     driver.engine.publish_step()
     return pending.checkpoint, kinds
@@ -83,5 +83,5 @@ def test_slow_step_that_starts_promptly_is_shed_only_if_it_fills_the_period(
     for _ in range(150):
         assert driver.begin_step()
         driver.advance_time(duration_s)
-        driver.engine.confirm_step(driver.now)
+        driver.engine.confirm_steps(driver.now)
     assert (driver.engine.checkpoint.shed_count > 0) == is_shed

@@ -24,4 +24,4 @@ def test_gradient_for_another_incarnation_is_dropped(driver):
     driver.deliver_frame(FIRST, create_message(GRADIENT, driver.step, incarnation=1))
     driver.run_steps()
     assert driver.engine.checkpoint.gradient_counts == {}
-    assert driver.engine.drop_counts == {"gradient_other_incarnation": 1}
+    assert driver.exchange.drop_counts == {"gradient_other_incarnation": 1}

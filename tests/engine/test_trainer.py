@@ -14,8 +14,9 @@ def test_only_rows_with_other_samples_are_masked():
         for origin in range(START_WALL, 0, -12 * 3600)
         if (get_batch_origins(parameters, step, START_WALL) > origin - 3600).any()
     )
-    driver.deliver_frame(FIRST, create_message(TRAINING, driver.step - 1, origin, incarnation=5))
-    gradient = driver.run_steps()[FIRST].messages[1]
+    embedding = create_message(TRAINING, driver.step - 1, origin, incarnation=5)
+    driver.deliver_frame(FIRST, embedding, incarnation=5)
+    gradient = driver.run_steps()[FIRST].messages[-1]
     assert (gradient.kind, gradient.step, gradient.incarnation) == (GRADIENT, driver.step, 5)
 
     inputs = driver.engine.model.training_inputs[-1]

@@ -5,12 +5,12 @@ from numpy.testing import assert_allclose, assert_array_equal
 from splitcast.model.config import ModelConfig
 from splitcast.model.network import CHANNEL_COUNT
 from splitcast.model.split_network import arrange_slots
+from splitcast.protocol.codec import FrameDecoder, FrameEncoder
 from splitcast.protocol.messages import (
     BATCH_SIZE,
     LIVE_ROW_COUNT,
+    Hello,
     Message,
-    decode_frames,
-    encode_frame,
 )
 from splitcast.protocol.quantization import dequantize_payloads, quantize_payloads
 from tests.model.support import (
@@ -86,7 +86,8 @@ def test_quiet_group_of_a_busy_site_is_zero_on_the_wire(means):
         Message(kind, 1, NOON, 1, quantize_payloads(embeddings)[0])
         for kind, embeddings in ((LIVE, live.embeddings), (TRAINING, batch.embeddings))
     ]
-    [frame], _ = decode_frames(encode_frame(create_frame(messages=messages)))
+    data = FrameEncoder(0.5).encode_frame(create_frame(messages=messages))
+    [frame] = FrameDecoder(0.5, Hello(0)).decode_frames(data)
     assert len(frame.messages) == 2
     for message in frame.messages:
         slots = arrange_slots(dequantize_payloads([message.payload], BATCH_SIZE), np.True_, 0)

@@ -2,7 +2,7 @@ import random
 
 import pytest
 
-from splitcast.protocol.budget import TokenBucket, compute_frame_interval
+from splitcast.protocol.budget import TokenBucket
 
 
 @pytest.mark.parametrize("budget", [5000, 50_000])
@@ -34,9 +34,3 @@ def test_refill_time_is_when_the_tokens_are_available():
     assert bucket.get_refill_time(5.0) == 6.0
     assert bucket.get_refill_time(5.0, bucket.refill_rate / 2) == 6.5
     assert bucket.get_refill_time(7.0) == 7.0
-
-
-def test_only_a_small_budget_slows_the_senders():
-    assert compute_frame_interval(0, 50_000, 0.5) == compute_frame_interval(25, 50_000, 0.5) == 1
-    assert compute_frame_interval(25, 5000, 0.5) == 5
-    assert compute_frame_interval(10**6, 5000, 0.5) == 255

@@ -6,12 +6,11 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from splitcast.engine import engine, publisher, receiver, recovery, stash, trainer
+from splitcast.engine import exchange, publisher, receiver, recovery, stash, trainer
 from splitcast.engine.engine import Engine
 from splitcast.engine.neighbor import Neighbor
 from splitcast.engine.publisher import ForecastPublisher
 from splitcast.engine.receiver import FrameReceiver
-from splitcast.protocol import budget
 from splitcast.simulation.digest_model import DigestForecaster, DigestModel
 from splitcast.simulation.schedule import Fault, FaultKind, Schedule
 from splitcast.simulation.simulator import run_schedule
@@ -84,19 +83,19 @@ def skip_catching_up(original, self, *arguments):
     return True
 
 
-@patch_function(Engine, "run_step")
+@patch_function(Engine, "run_steps")
 def wait_for_neighbors(original, self, now, window):
     if self.checkpoint.step and any(
         now.monotonic - item.arrival > 2 for item in self.neighbors.values()
     ):
         self._last_slot += 1
-        return None
+        return []
     return original(self, now, window)
 
 
 @patch_function(Engine, "_get_lateness")
 def shed_for_a_silent_neighbor(original, self, now):
-    is_silent = any(2 < now.monotonic - item.arrival < 9 for item in self.neighbors.values())
+    is_silent = any(2 < now - item.arrival < 9 for item in self.neighbors.values())
     return original(self, now) + is_silent
 
 
@@ -130,13 +129,16 @@ def forget_neighbor_steps(original, self, clock_offset, record):
     original(self, -math.inf, record)
 
 
-@patch_function(Engine, "create_successor")
-def refill_budget(original, self, *arguments):
-    successor = original(self, *arguments)
-    successor.bucket.burst *= 1.2  # one burst of the right size per step stays within P7
-    successor.bucket.charge_bytes(-successor.bucket.burst)
-    successor.bucket.unacknowledged_limit = math.inf  # it would bound each step too
-    return successor
+@patch_function(exchange.NeighborExchange, "configure")
+def raise_budget(original, self, manifest, budget, *arguments):
+    original(self, manifest, 4 * budget, *arguments)
+
+
+@patch_function(exchange.NeighborExchange, "configure")
+def refill_budget(original, self, manifest, budget, *arguments):
+    original(self, manifest, 4 * budget, *arguments)  # lower rates would leave the tokens unused
+    self.bucket.refill_rate /= 4
+    self.bucket.charge_bytes(-self.bucket.burst)
 
 
 # Sites 1 and 2 distrust the fast clock of site 0, and restart before site 0 asks for its steps.
@@ -176,8 +178,8 @@ CASES = [
     (
         "P7",
         "sent",
-        patch_constant(engine, "TokenBucket", lambda rate, now: budget.TokenBucket(2 * rate, now)),
-        Schedule(0, 6, budget_bytes_per_s=5000, digest_model=True),
+        raise_budget,
+        Schedule(0, 13, is_star=True, budget_bytes_per_s=5000, digest_model=True),
     ),
     (
         "P7",
@@ -185,8 +187,9 @@ CASES = [
         refill_budget,
         Schedule(
             0,
-            6,
-            (Fault(FaultKind.RECONFIGURATION, tuple(range(6)), 0.0, 20.0, 1.0),),
+            13,
+            (Fault(FaultKind.RECONFIGURATION, (0,), 0.0, 20.0, 1.0),),
+            is_star=True,
             budget_bytes_per_s=5000,
             digest_model=True,
         ),

@@ -1,9 +1,12 @@
 """One engine whose neighbors are played by the test."""
 
+import dataclasses
+
 from splitcast.engine.checkpoint import SavedState
 from splitcast.engine.engine import Engine, EngineOptions
 from splitcast.history.history import History
-from splitcast.protocol.messages import decode_frames
+from splitcast.protocol.codec import FrameDecoder, FrameEncoder
+from splitcast.protocol.messages import EdgeTerms, Hello
 from splitcast.region.topology import build_manifest
 from splitcast.schema.instant import Instant
 from splitcast.schema.region_parameters import RegionParameters
@@ -35,6 +38,8 @@ class EngineDriver:
             INCARNATION,
             self.now,
         )
+        self.exchange = self.engine.exchange
+        self._codecs = {}
 
     @property
     def step(self):
@@ -54,11 +59,17 @@ class EngineDriver:
 
     def begin_step(self):
         self.advance_time(max(self.engine.get_next_step_time() - self.now.monotonic, 0))
-        return self.engine.run_step(self.now)
+        return next(iter(self.engine.run_steps(self.now)), None)
 
     def take_frames(self):
-        frames = self.engine.take_frames(self.now)
-        return {key: decode_frames(data)[0][0] for key, data in frames.items()}
+        """Return the frames as the neighbors decode them, with embeddings in place of renewals."""
+        frames = self.exchange.take_frames(list(self.exchange.unsent_costs), self.now)
+        period_s, hello = self.exchange.step_period_s, Hello(0, INCARNATION)
+        for key, frame in frames.items():
+            codec = FrameEncoder(period_s), FrameDecoder(period_s, hello)
+            encoder, decoder = self._codecs.setdefault(key, codec)
+            [frames[key]] = decoder.decode_frames(encoder.encode_frame(frame))
+        return frames
 
     def run_steps(self, count=1):
         """Return the frames of the last slot."""
@@ -67,14 +78,21 @@ class EngineDriver:
             while not (pending := self.begin_step()) and self.engine._last_slot == slot:
                 pass  # a recovering engine also polls between slots
             if pending:
-                self.engine.confirm_step(self.now)
+                self.engine.confirm_steps(self.now)
             frames = self.take_frames()
             self.engine.publish_step()
         return frames
 
-    def replace_engine(self):
-        engine = self.engine
-        self.engine = engine.create_successor(self.manifest, self.history, engine.options, self.now)
+    def replace_model(self):
+        options = self.engine.options
+        model = dataclasses.replace(options.model, weight_decay=options.model.weight_decay + 1e-3)
+        options = dataclasses.replace(options, model=model)
+        self.engine.reconfigure(self.manifest, self.history, options, self.now)
+
+    def get_terms(self, neighbor_id):
+        """Return the terms of a neighbor with the same manifest and weights."""
+        digests = self.engine.neighbors[neighbor_id].expected_digests
+        return EdgeTerms(weights_id=self.engine.weights_id, slot_digests=digests)
 
     def start_serving(self):
         self.run_steps(10)
@@ -95,8 +113,8 @@ class EngineDriver:
         )
 
     def deliver_frame(self, neighbor_id, *messages, **fields):
-        frame = self.create_frame(*messages, **fields)
-        return self.engine.receive_frame(neighbor_id, frame, self.now)
+        frame = self.create_frame(*messages, **{"terms": self.get_terms(neighbor_id)} | fields)
+        return self.exchange.receive_frame(neighbor_id, frame, self.now)
 
     def deliver_live_embedding(self, neighbor_id, step, origin=START_WALL, **fields):
         self.deliver_frame(neighbor_id, create_message(LIVE, step, origin), **fields)

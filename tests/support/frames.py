@@ -9,14 +9,16 @@ from splitcast.protocol.messages import (
     Message,
     MessageKind,
 )
-from splitcast.protocol.quantization import quantize_rows
+from splitcast.protocol.quantization import GRADIENT_COLUMNS, quantize_rows
 
-LIVE, GRADIENT, TRAINING = MessageKind
+LIVE, GRADIENT, TRAINING, RENEWAL = MessageKind
 
 
-def create_message(kind, step, origin=0, incarnation=7, value=0.5):
+def create_message(kind, step, origin=0, incarnation=7, value=0.5, **fields):
     values = np.full((1 if kind is LIVE else BATCH_SIZE, EMBEDDING_SIZE), value, np.float32)
-    return Message(kind, step, origin, incarnation, quantize_rows(values).tobytes())
+    rows = quantize_rows(values)
+    rows = rows[:, GRADIENT_COLUMNS] if kind is GRADIENT else rows
+    return Message(kind, step, origin, incarnation, rows.tobytes(), **fields)
 
 
 def create_frame(**fields):

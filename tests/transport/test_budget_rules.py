@@ -6,9 +6,8 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from splitcast.engine.hello import create_hello
 from splitcast.protocol.budget import TokenBucket
-from splitcast.protocol.messages import encode_hello
+from splitcast.protocol.codec import encode_hello
 from splitcast.schema.instant import Instant
 from splitcast.simulation.schedule import Fault, FaultKind, Schedule
 from splitcast.simulation.simulator import Simulator
@@ -32,7 +31,7 @@ def site():
 
 def test_refill_since_the_last_step_does_not_cover_a_burst_of_acknowledgments(site):
     machine, now = site.transport.machine, site.transport.read_clocks()
-    connection, bucket = machine.edges["s001"].connection, site.engine.bucket
+    connection, bucket = machine.edges["s001"].connection, site.engine.exchange.bucket
     connection.link = create_link(wire_bytes=connection.charged_bytes + 30_000)
     later = Instant(now.monotonic + 2, now.wall + 2)
     machine._measure_connections(later)
@@ -89,7 +88,9 @@ def test_reconnection_is_delayed_only_after_an_outage_of_a_recovered_site(
 def test_second_process_takes_no_edge_from_one_that_is_sending(site, silence_s, epoch, is_replaced):
     machine, now, link = site.transport.machine, site.transport.read_clocks(), create_link()
     now = Instant(now.monotonic + silence_s, now.wall + silence_s)
-    hello = replace(create_hello(site.engine), incarnation=12345, epoch=epoch)
+    hello = replace(
+        site.engine.exchange.create_hello("s001", now)[0], incarnation=12345, epoch=epoch
+    )
     link.continue_handshake = lambda: "s001"
     link.receive_plaintext.side_effect = [encode_hello(hello), b""]
     machine.accept_link(link, now)

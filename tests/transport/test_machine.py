@@ -8,7 +8,7 @@ import pytest
 
 from splitcast import transport
 from splitcast.engine.report import build_status
-from splitcast.protocol.outbox import FULL_FRAME_COST
+from splitcast.protocol.messages import EdgeRates
 from splitcast.simulation.schedule import Fault, FaultKind, Schedule
 from splitcast.simulation.simulator import Simulator
 from splitcast.simulation.violations import ViolationError
@@ -32,26 +32,21 @@ def list_open_times(simulator):
 @pytest.mark.parametrize("latency_s", [0.001, 0.05])
 @pytest.mark.parametrize(
     ("degree", "step_period_s", "budget"),
-    [(30, 0.5, 50_000), (24, 2.0, 50_000), (6, 2.0, 5000), (12, 2.0, 5000), (6, 0.5, 50_000)],
+    [(36, 0.5, 50_000), (24, 2.0, 50_000), (6, 2.0, 5000), (12, 2.0, 5000), (6, 0.5, 50_000)],
 )
-def test_traffic_is_dropped_only_near_the_budget(degree, step_period_s, budget, latency_s):
+def test_every_step_trains_every_edge_if_that_fits_the_budget(
+    degree, step_period_s, budget, latency_s
+):
     simulator = create_star(
         degree, step_period_s=step_period_s, budget_bytes_per_s=budget, latency_s=latency_s
     )
     hub, step_count = simulator.sites[HUB], 50
     simulator.run_until(20)
-    sent_bytes, gradient_count = get_machine(simulator).bytes_sent, hub.counts["gradients"]
+    gradient_count = hub.counts["gradients"]
     simulator.run_until(20 + step_count * step_period_s)
-    allowed_bytes = step_count * step_period_s * budget
-    codes = [item.code for item in build_status(hub.engine, hub._read_clocks()).problem_details]
-    if degree * FULL_FRAME_COST > 0.86 * step_period_s * budget:
-        assert get_machine(simulator).bytes_sent - sent_bytes > 0.8 * allowed_bytes
-        total_count = sum(site.counts["gradients"] for site in simulator.sites.values())
-        assert hub.counts["gradients"] > 0.4 * total_count  # both directions train alike
-        assert codes == ["peer_budget_saturated"]
-    else:
-        assert hub.counts["gradients"] - gradient_count >= 0.98 * step_count * degree
-        assert codes == []
+    assert hub.engine.exchange.rates == EdgeRates(1, 1)
+    assert hub.counts["gradients"] - gradient_count >= 0.98 * step_count * degree
+    assert build_status(hub.engine, hub._read_clocks()).problem_details == []
 
 
 def test_dead_edges_free_the_window_before_they_time_out():

@@ -73,17 +73,17 @@ def test_kernel_stops_retransmitting_after_the_silence_timeout(networks):
 def test_last_frame_of_a_reset_connection_is_received(networks):
     north, south = (network.machine for network in networks)
     sent_after, now = read_monotonic(), read_instant()
-    north._write_frames({"south": north._engine.open_edge("south", now)}, now)
+    north._write_frames({"south": north.protocol.create_hello("south", now)[1]}, now)
     networks[0].close()
-    frames = {"north": south._engine.open_edge("north", now)}
+    frames = {"north": south.protocol.create_hello("north", now)[1]}
     wait_until(lambda: south._write_frames(frames, now) or not south.edges["north"].connection)
-    assert south._engine.neighbors["north"].frame.monotonic >= sent_after - 1e-6
+    assert south.protocol.neighbors["north"].frame.monotonic >= sent_after - 1e-6
 
 
 def test_handshake_is_charged_as_its_bytes_leave(configurations):
     with ExitStack() as stack:
         networks = [open_runtime(stack, configuration).network for configuration in configurations]
-        bucket = networks[0]._engine.bucket
+        bucket = networks[0].machine.protocol.bucket
         bucket.charge_bytes = Mock(wraps=bucket.charge_bytes)
         wait_until(lambda: poll_handshake_result(networks))
         charges = [call.args[0] for call in bucket.charge_bytes.call_args_list]

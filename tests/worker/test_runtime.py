@@ -139,7 +139,9 @@ def test_connections_are_polled_while_the_history_loads(tmp_path, monkeypatch):
     loaded_timestamps = []
 
     def record_poll(network, deadline):
-        loaded_timestamps.append(network._engine.history.latest_timestamp)
+        loaded_timestamps.append(
+            network.machine.protocol.receiver.publisher._history.latest_timestamp
+        )
 
     monkeypatch.setattr(PeerNetwork, "poll_connections", record_poll)
     with ExitStack() as stack:
@@ -171,22 +173,39 @@ def test_copy_beside_the_original_is_refused_and_named_at_all_three_processes(tm
         run_until(runtimes, lambda: runtimes[1].get_status().mode == "joint")
 
 
-def test_neighbor_with_another_layout_is_not_used_until_both_manifests_agree(
-    configurations, runtimes
-):
-    def change_distances(configuration):
-        links = tuple(replace(link, distance_m=123.0) for link in configuration.manifest.links)
-        manifest = replace(configuration.manifest, links=links)
+def list_edge_states(runtimes):
+    statuses = [runtime.get_status() for runtime in runtimes]
+    return [(status.mode, *(n.state for n in status.neighbors.values())) for status in statuses]
+
+
+def test_neighbor_with_other_slots_is_not_used_until_both_manifests_agree(configurations, runtimes):
+    def add_detector(configuration):
+        sites = configuration.manifest.sites
+        north = replace(sites["north"], detectors=(*sites["north"].detectors, "x"))
+        manifest = replace(configuration.manifest, sites=sites | {"north": north})
         return dataclasses.replace(configuration, manifest=manifest)
 
-    def list_states():
-        statuses = [runtime.get_status() for runtime in runtimes]
-        return [(status.mode, *(n.state for n in status.neighbors.values())) for status in statuses]
+    connection = runtimes[0].network.edges["south"].connection
+    runtimes[1].reconfigure(add_detector(configurations[1]))
+    expected = [("joint", "fresh"), ("local_only", "layout_mismatch")]
+    run_until(runtimes, lambda: list_edge_states(runtimes) == expected)
+    runtimes[0].reconfigure(add_detector(configurations[0]))
+    run_until(runtimes, lambda: list_edge_states(runtimes) == [("joint", "fresh")] * 2)
+    assert runtimes[0].network.edges["south"].connection is connection
 
-    runtimes[0].reconfigure(change_distances(configurations[0]))
-    run_until(runtimes, lambda: list_states() == [("local_only", "layout_mismatch")] * 2)
-    runtimes[1].reconfigure(change_distances(configurations[1]))
-    run_until(runtimes, lambda: list_states() == [("joint", "fresh")] * 2)
+
+def test_revision_reaches_the_neighbor_on_the_open_connection(configurations, runtimes):
+    runtime, manifest = runtimes[0], configurations[0].manifest
+    model, connection = runtime.engine.model, runtime.network.edges["south"].connection
+    revised = replace(manifest, revision=manifest.revision + 1)
+    runtime.reconfigure(dataclasses.replace(configurations[0], manifest=revised))
+    assert runtime.engine.model is model
+
+    def get_revision():
+        return runtimes[1].get_status().neighbors["north"].manifest_revision
+
+    run_until(runtimes, lambda: get_revision() == revised.revision)
+    assert runtime.network.edges["south"].connection is connection
 
 
 def test_steps_continue_while_the_history_of_a_new_manifest_loads(

@@ -39,8 +39,10 @@ class PacketInspector:
         self._recipients = Finding("P6", "every packet is TCP to a graph neighbor")
         self._records = Finding("P6", "every peer byte is TLS and decrypts to fixed-size records")
         self._markers = Finding("P6", "no decrypted peer payload contains marker readings")
+        self._renewals = Finding("P4", "each renewal names its connection's last live embedding")
         self.completeness = Finding("P7", "every packet is captured and fits MTU 1500")
         self.findings = [self._recipients, self._records, self._markers, self.completeness]
+        self.findings.append(self._renewals)
 
     def inspect_packet(self, sent_at: float, packet: bytes) -> None:
         first_byte, size, protocol, source, destination = IP_HEADER.unpack_from(packet)
@@ -76,5 +78,6 @@ class PacketInspector:
                 add_result(self._markers, site_id, encoding and f"markers encoded as {encoding}")
                 flow.parser.validate_plaintext(plaintext)
                 add_result(self._records, site_id, None)
+                add_result(self._renewals, site_id, flow.parser.false_renewal)
         except StreamError as error:
             add_result(self._records, site_id, str(error))

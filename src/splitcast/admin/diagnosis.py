@@ -15,7 +15,8 @@ from splitcast.archive.store import ARCHIVE_DIRECTORY, ArchiveStore
 from splitcast.engine.model_settings import parse_model_settings
 from splitcast.errors import CorruptStoreError, InputError, StorageError
 from splitcast.ingest.samples.source import read_saved_descriptions
-from splitcast.protocol.messages import HELLO_SIZE, ProtocolError, compute_edge_digest, decode_hello
+from splitcast.protocol.codec import HELLO_SIZE, decode_hello
+from splitcast.protocol.messages import ProtocolError, compute_edge_digest
 from splitcast.region.detector_details import read_detector_details
 from splitcast.region.documents import has_document_cache
 from splitcast.region.manifest import SiteEntry
@@ -263,7 +264,7 @@ def _probe_neighbor(configuration: SiteConfiguration, neighbor_id: str) -> None:
             record = tls_socket.recv(HELLO_SIZE)
         except ConnectionResetError:  # the reset can overtake the TLS alert
             record = b""
-    if (hello := decode_hello(record)) is None:
+    if (hello := decode_hello(record)[0]) is None:
         raise ssl.SSLError(ssl.SSL_ERROR_SSL, "it closed the connection on this site's certificate")
     if hello.edge_digest != compute_edge_digest(configuration.manifest.parameters):
         raise ProtocolError("its region parameters differ")

@@ -14,7 +14,8 @@ from splitcast.admin.diagnosis import diagnose_site
 from splitcast.cli.options import directory_argument, json_option
 from splitcast.engine.checkpoint import AuditRecord, Checkpoint
 from splitcast.ingest.samples.timestamps import format_timestamp
-from splitcast.protocol.messages import MESSAGE_SIZES, MessageKind
+from splitcast.protocol.codec import MESSAGE_SIZES
+from splitcast.protocol.messages import MessageKind
 from splitcast.region.blocks import compute_block_id
 from splitcast.settings.site_configuration import load_site_configuration
 from splitcast.storage.common.mounts import require_mounted_state
@@ -90,7 +91,8 @@ def _summarize_neighbors(
             "gradients_applied": checkpoint.gradient_counts.get(neighbor_id, 0),
             "last_sent": last_sent_times.get(neighbor_id),
         }
-        for neighbor_id, counts in sorted(checkpoint.sent_counts.items())
+        for neighbor_id, saved_counts in sorted(checkpoint.sent_counts.items())
+        for counts in [[*saved_counts, 0]]  # releases before 0.7.0 counted no renewals
     }
 
 

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import xxhash
 
 from splitcast.errors import InputError
 from splitcast.model.config import ModelConfig
@@ -22,3 +23,9 @@ def parse_model_settings(overrides: dict[str, Any], directory: Path = Path()) ->
     config = dataclasses.replace(config, weights=resolve_weights_source(config.weights, directory))
     load_pretrained_weights(config.weights)  # so that a wrong file is reported before any run
     return config
+
+
+def compute_weights_id(config: ModelConfig) -> int:
+    """Hash the pretrained weights, on which the meaning of an embedding depends."""
+    tensors = load_pretrained_weights(config.weights).values()
+    return xxhash.xxh3_64_intdigest(b"".join(tensor.tobytes() for tensor in tensors))

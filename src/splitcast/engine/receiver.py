@@ -9,6 +9,7 @@ from splitcast.engine.neighbor import Neighbor
 from splitcast.engine.publisher import ForecastPublisher
 from splitcast.engine.recovery import Recovery
 from splitcast.engine.stash import Stash
+from splitcast.protocol.batch_schedule import CYCLE_LENGTH, get_batch_number
 from splitcast.protocol.clock import (
     MAX_JUMP_S,
     MAX_UNCONFIRMED_JUMP_S,
@@ -17,15 +18,16 @@ from splitcast.protocol.clock import (
     ClockMonitor,
     RegionClock,
 )
+from splitcast.protocol.codec import GRADIENT, LIVE, RENEWAL
 from splitcast.protocol.messages import (
+    GRADIENT_ROW_SIZE,
     MAX_STALENESS,
-    PIPELINE_DEPTH,
+    ROW_SIZE,
     Frame,
     Message,
-    MessageKind,
     PeerRecord,
 )
-from splitcast.protocol.quantization import has_valid_scales
+from splitcast.protocol.quantization import has_valid_scales, mask_slots
 from splitcast.schema.instant import Instant
 from splitcast.schema.region_parameters import RegionParameters
 
@@ -34,6 +36,11 @@ RESPONSE_MARGIN = 0.1  # of a step, between the check of an input's age and the 
 
 
 class FrameReceiver:
+    """Applies a frame to its `Neighbor`, the region clock, the recovery and the stash.
+
+    A frame that is not its sender's newest changes nothing, so duplicates and replays are harmless.
+    """
+
     def __init__(
         self,
         parameters: RegionParameters,
@@ -49,7 +56,7 @@ class FrameReceiver:
         self._clock = clock
         self._recovery = recovery
         self._stash = stash
-        self._publisher = publisher
+        self.publisher = publisher
         self._drop_counts = drop_counts
 
     def receive_frame(self, neighbor_id: str, frame: Frame, arrival: Instant) -> bool:
@@ -62,7 +69,9 @@ class FrameReceiver:
         region_age_s = max(wall - self._parameters.created_at, 0.0)
         justified_time = max(region_age_s, frame.justified_time)
         time_limit = max(justified_time + MAX_JUMP_S, own_time + MAX_UNCONFIRMED_JUMP_S)
-        is_answer = self._adopt_previous_step(frame, arrival.monotonic, time_limit)
+        is_answer = not self._recovery.is_complete and self._adopt_previous_step(
+            frame, arrival.monotonic, time_limit
+        )
         if not 0 <= frame.region_time <= time_limit:
             neighbor.is_clock_ignored = True
             self._drop_counts["frame_time_out_of_range"] += 1
@@ -87,12 +96,18 @@ class FrameReceiver:
                 if is_answer:
                     self._recovery.record_answer(neighbor_id, frame.serving)
 
+        if frame.terms is not neighbor.terms:
+            neighbor.set_terms(frame.terms)
         clock_step = self._clock.get_step(arrival.monotonic)
         max_lead = 1 if neighbor.is_clock_ignored else MAX_STALENESS
         newest_step = min(sender_step + 1, clock_step + max_lead)
         is_compatible = not (neighbor.has_other_layout or self.has_wall_clock_skew(neighbor))
         for message in frame.messages:
-            if message.origin > MAX_ORIGIN or not has_valid_scales(message.payload):
+            row_size = GRADIENT_ROW_SIZE if message.kind is GRADIENT else ROW_SIZE
+            if message.kind is RENEWAL:  # the decoder has replaced every renewal that it could
+                neighbor.lacks_embedding, neighbor.live_message = True, None
+                self._drop_counts["renewal_unknown"] += 1
+            elif message.origin > MAX_ORIGIN or not has_valid_scales(message.payload, row_size):
                 self._drop_counts["invalid_values"] += 1
             elif message.step > newest_step:
                 self._drop_counts["future_step"] += 1
@@ -150,7 +165,7 @@ class FrameReceiver:
         Return whether `frame` answers this incarnation.
         """
         previous_time = frame.receiver_step * self._clock.step_period_s
-        if self._recovery.is_complete or previous_time > time_limit:
+        if previous_time > time_limit:
             return False
         self._recovery.adopt_step(frame.receiver_step, monotonic)
         return frame.receiver_incarnation == self._stash.incarnation
@@ -159,15 +174,25 @@ class FrameReceiver:
         self, neighbor_id: str, frame: Frame, message: Message, clock_step: int, arrival: Instant
     ) -> None:
         neighbor = self._neighbors[neighbor_id]
-        if message.kind is MessageKind.GRADIENT:
+        if message.kind is GRADIENT:
             self._stash.accept_gradient(neighbor_id, message)
-        elif message.kind is MessageKind.LIVE_EMBEDDING:
+            return
+        if neighbor.slot_mask:
+            message = replace(message, payload=mask_slots(message.payload, neighbor.slot_mask))
+        if message.kind is LIVE:
             expiry_time = self._compute_expiry_time(frame, message.step, arrival.monotonic)
             neighbor.live_message = replace(message, expiry_time=expiry_time)
-            self._publisher.observe_origin(message.origin, arrival.wall, neighbor_id, frame)
-        elif message.step + PIPELINE_DEPTH < clock_step - 1:
-            self._drop_counts["training_embedding_late"] += 1
-        else:
-            neighbor.training_messages.setdefault(message.step + PIPELINE_DEPTH, message)
-            if late_count := neighbor.discard_training_messages(clock_step - 1):
-                self._drop_counts["training_embedding_late"] += late_count
+            neighbor.lacks_embedding = False
+            if self._parameters.replay:
+                self.publisher.observe_origin(message.origin, arrival.wall, neighbor_id, frame)
+            return
+        key, oldest_key = message.step + message.lead, clock_step - 1
+        messages = neighbor.training_messages
+        if message.is_shared:
+            key, number = (get_batch_number(self._parameters, x) for x in (key, oldest_key))
+            messages, oldest_key = neighbor.shared_messages, number - number % CYCLE_LENGTH
+        if key not in messages or messages[key].step < message.step:
+            messages[key] = message
+        while messages and (key := min(messages)) < oldest_key:
+            if not messages.pop(key).is_shared:
+                self._drop_counts["training_embedding_late"] += 1

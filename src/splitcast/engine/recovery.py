@@ -63,17 +63,9 @@ class Recovery:
         self.has_listened = self.is_complete = False
         self.has_saved_step = False
 
-    def continue_from(self, previous: "Recovery") -> None:
-        """Keep the progress of a replaced engine. Its answers may be from former neighbors."""
-        self._deadline, self._initial_deadline = previous._deadline, previous._initial_deadline
-        self._poll_time = previous._poll_time
-        self.remembered_step = previous.remembered_step
-        self.remembered_record, self.lost_span = previous.remembered_record, previous.lost_span
-        self._saved_step, self._saved_wall_time = previous._saved_step, previous._saved_wall_time
-        self._saved_region_time = previous._saved_region_time
-        self.justified_time = previous.justified_time
-        self.last_seen_time, self.has_listened = previous.last_seen_time, previous.has_listened
-        self.is_complete, self.has_saved_step = previous.is_complete, previous.has_saved_step
+    def forget_answers(self, neighbor_ids: Collection[str]) -> None:
+        """Former neighbors no longer count toward the end of the listening."""
+        self._answered_ids.difference_update(neighbor_ids)
 
     def shorten_listening(self, monotonic: float) -> None:
         """For a replica that takes over from a trainer whose last step it is known to have."""

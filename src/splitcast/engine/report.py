@@ -4,6 +4,9 @@ from collections.abc import Iterator
 
 from splitcast.engine.engine import Engine
 from splitcast.engine.neighbor import Neighbor
+from splitcast.protocol.batch_schedule import CYCLE_LENGTH
+from splitcast.protocol.messages import EdgeRates
+from splitcast.protocol.rates import MAX_FRESH_FRAME_INTERVAL, compute_required_budget
 from splitcast.schema.instant import Instant
 from splitcast.schema.problems import Problem
 from splitcast.schema.status import NeighborState, NeighborStatus, SiteStatus
@@ -16,15 +19,15 @@ def build_status(engine: Engine, now: Instant) -> SiteStatus:
     origin = engine.publisher.get_origin(now.wall)
     neighbors = {}
     for neighbor_id, neighbor in engine.neighbors.items():
-        message = neighbor.live_message
+        message, terms = neighbor.live_message, neighbor.terms
         neighbors[neighbor_id] = NeighborStatus(
             state=_classify_neighbor(engine, neighbor, now.monotonic, origin),
             step=message.step if message else None,
             staleness=clock_step - message.step if message else None,
             wall_clock_skew_s=round(neighbor.wall_clock_skew_s, 1) if neighbor.frame else None,
             gradients_applied=checkpoint.gradient_counts.get(neighbor_id, 0),
-            manifest_revision=neighbor.manifest_revision,
-            removal_revision=neighbor.removal_revision,
+            manifest_revision=terms.manifest_revision if terms else 0,
+            removal_revision=terms.removal_revision if terms else 0,
         )
     status = SiteStatus(
         site_id=engine.site_id,
@@ -40,7 +43,7 @@ def build_status(engine: Engine, now: Instant) -> SiteStatus:
         loss=engine.loss and float(f"{engine.loss:.2g}"),
         origin=origin,
         latest_reading=engine.history.latest_timestamp,
-        drop_counts=dict(engine.drop_counts),
+        drop_counts=dict(engine.exchange.drop_counts),
         neighbors=neighbors,
         peer_budget_bytes_per_s=engine.options.budget_bytes_per_s,
     )
@@ -52,7 +55,7 @@ def _classify_neighbor(
     engine: Engine, neighbor: Neighbor, monotonic: float, origin: int
 ) -> NeighborState:
     message = neighbor.live_message
-    if engine.has_wall_clock_skew(neighbor):
+    if engine.exchange.receiver.has_wall_clock_skew(neighbor):
         return "wall_clock_skew"
     if neighbor.has_duplicate or (neighbor.frame and neighbor.frame.has_duplicate):
         return "duplicate_identity"
@@ -80,7 +83,17 @@ def _list_problems(engine: Engine) -> Iterator[Problem]:
         )
         remedy = "post flows too, or set `[model] low_count = 0` if all of the roads are busy"
         yield Problem("sharing_restricted", "info", message, remedy)
-    if engine.outbox.saturation > 0.5:
+    degree, frame_interval = len(engine.neighbors), engine.exchange.rates.frame_interval
+    if frame_interval > MAX_FRESH_FRAME_INTERVAL:
+        rates = EdgeRates(MAX_FRESH_FRAME_INTERVAL, CYCLE_LENGTH)
+        budget = compute_required_budget(degree, rates, engine.parameters.step_period_s)
+        message = (
+            f"the byte budget is too small for {degree} neighbors: each gets a frame only every "
+            f"{frame_interval} steps, so forecasts at both ends often omit the other"
+        )
+        remedy = f"raise `peer_budget_bytes_per_s` to at least {budget}"
+        yield Problem("peer_budget_too_small", "warning", message, remedy)
+    elif engine.exchange.outbox.saturation > 0.5:
         message = "most steps drop peer messages, which do not fit the byte budget"
         remedy = "raise `peer_budget_bytes_per_s` to apply more gradients"
         yield Problem("peer_budget_saturated", "info", message, remedy)

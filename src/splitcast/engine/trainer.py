@@ -12,19 +12,18 @@ from splitcast.history.history import History
 from splitcast.history.site_history import SiteHistory
 from splitcast.model.compiler.executor import CompiledFunction, Workspace
 from splitcast.model.site_model import SiteModel, TrainResult
-from splitcast.protocol.batch_schedule import get_batch_origins
-from splitcast.protocol.messages import (
-    BATCH_SIZE,
-    PIPELINE_DEPTH,
-    ROW_SIZE,
-    Message,
-    MessageKind,
+from splitcast.protocol.batch_schedule import (
+    get_batch_number,
+    get_batch_origins,
+    get_lookahead_step,
 )
+from splitcast.protocol.messages import BATCH_SIZE, PIPELINE_DEPTH, ROW_SIZE, Message
 from splitcast.protocol.quantization import (
+    GRADIENT_COLUMNS,
     dequantize_rows,
+    join_gradients,
     join_payloads,
     quantize_rows,
-    split_payloads,
 )
 from splitcast.schema.arrays import Booleans, Floats
 from splitcast.schema.region_parameters import RegionParameters
@@ -33,13 +32,18 @@ _NO_ROWS, _ALL_ROWS = bytes([False] * BATCH_SIZE), bytes([True] * BATCH_SIZE)
 
 
 class TrainingStep(Struct, frozen=True):
-    loss: float | None  # None if the update was shed
-    gradients_applied: list[tuple[str, int]]  # (neighbor_id, batch step)
-    messages: list[tuple[str, Message]]  # (recipient, message)
+    loss: float | None = None  # None if the update was shed
+    gradients_applied: list[tuple[str, int]] = []  # (neighbor_id, batch step)
+    # Per neighbor: the embedding that the update used, and whether it gave that one a gradient.
+    embeddings: list[Message | None] = []
+    has_gradient: list[bool] = []
+    gradient_rows: bytes = b""  # the quantized gradients for all neighbors
     trained_blocks: tuple[int, ...] = ()
 
 
 class SplitTrainer:
+    """Runs the model's side of split training. What is sent of it is the outbox's decision."""
+
     def __init__(
         self,
         parameters: RegionParameters,
@@ -48,11 +52,17 @@ class SplitTrainer:
         neighbors: dict[str, Neighbor],
         stash: Stash,
     ) -> None:
-        self._parameters = parameters
-        self._model = model
-        self._history = history
         self._neighbors = neighbors
         self._stash = stash
+        self._generation = 0
+        self.set_model(parameters, model, history)
+
+    def set_model(
+        self, parameters: RegionParameters, model: SiteModel, history: SiteHistory | History
+    ) -> None:
+        """A stashed batch of the previous model is encoded again when it is needed."""
+        self._parameters, self._model, self._history = parameters, model, history
+        self._generation += 1
         # Each converts the rows of all neighbors at once. The key is the number of batches.
         workspace = Workspace()
         self._quantizers = defaultdict[int, CompiledFunction](
@@ -64,66 +74,96 @@ class SplitTrainer:
             lambda: CompiledFunction(lambda _, rows: list(dequantize_rows(rows)), workspace)
         )
 
-    def run_step(self, step: int, origin: int, shedder: UpdateShedder) -> TrainingStep:
+    def run_step(
+        self, step: int, origin: int, shedder: UpdateShedder, shares_batches: bool
+    ) -> TrainingStep:
+        """With `shares_batches`, also stash one embedding per batch of this set and the next."""
+        number, stash = get_batch_number(self._parameters, step), self._stash
         received = [
-            neighbor.training_messages.pop(step, None) for neighbor in self._neighbors.values()
+            neighbor.training_messages.pop(step, None) or neighbor.shared_messages.get(number)
+            for neighbor in self._neighbors.values()
         ]
-        loss, trained_blocks = None, tuple[int, ...]()
+        result = entry = None
         gradients_applied: list[tuple[str, int]] = []
-        rows: list[Floats] = []
+        values: list[Floats] = []
         if shedder.keeps_batch(step):
             result, gradients_applied = self._train_batch(step, origin, received)
-            loss, trained_blocks = result.loss, result.trained_blocks
-            rows.append(result.gradients)
+            values.append(result.gradients)
+        stash.evict_entries(step)
         if shedder.keeps_batch(step + PIPELINE_DEPTH):
             entry = self._encode_batch(step + PIPELINE_DEPTH, origin)
-            self._stash.entries[step + PIPELINE_DEPTH] = entry
-            rows.append(entry.batch.embeddings)
-        if not rows:
-            return TrainingStep(None, [], [])
-        payloads = iter(split_payloads(*self._quantizers[len(rows)].run(*rows)))
-        kind, messages = MessageKind.GRADIENT, []
-        if loss is not None:
-            for key, message, payload in zip(self._neighbors, received, payloads, strict=False):
-                if message is not None:
-                    messages.append((key, Message(kind, step, 0, message.incarnation, payload)))
-        kind, incarnation = MessageKind.TRAINING_EMBEDDING, self._stash.incarnation
-        for key, payload in zip(self._neighbors, payloads, strict=False):
-            messages.append((key, Message(kind, step, origin, incarnation, payload)))
-        return TrainingStep(loss, gradients_applied, messages, trained_blocks)
+            stash.entries[entry.step] = entry
+            values.append(entry.batch.embeddings)
+        if not values:
+            return TrainingStep()
+        [rows], count = self._quantizers[len(values)].run(*values), len(received)
+        if entry:
+            entry.rows = rows[len(rows) - count :].tobytes()
+        gradient_rows = rows[:count].take(GRADIENT_COLUMNS, -1).tobytes()
+        if entry and shares_batches:
+            self._share_batches(step, entry)
+        if result is None:
+            return TrainingStep()
+        returned = received, result.has_gradient.tolist(), gradient_rows
+        return TrainingStep(result.loss, gradients_applied, *returned, result.trained_blocks)
+
+    def get_rows(self, entry: StashEntry) -> bytes:
+        """Return the quantized embeddings of `entry` for all neighbors."""
+        self._refresh_entry(entry)
+        if not entry.rows:
+            entry.rows = self._quantizers[1].run(entry.batch.embeddings)[0].tobytes()
+        return entry.rows
+
+    def _share_batches(self, step: int, entry: StashEntry) -> None:
+        """`entry` stands in for a batch of this set that was not encoded a set ahead."""
+        shared, lookahead_step = self._stash.shared_entries, get_lookahead_step(step)
+        entry.creation_step = step
+        shared.setdefault(get_batch_number(self._parameters, entry.step), entry)
+        if (number := get_batch_number(self._parameters, lookahead_step)) not in shared:
+            shared[number] = self._encode_batch(lookahead_step, entry.origin)
+            shared[number].creation_step = step
 
     def _train_batch(
         self, step: int, origin: int, received: list[Message | None]
     ) -> tuple[TrainResult, list[tuple[str, int]]]:
         entry = self._stash.entries.get(step) or self._encode_batch(step, origin)
-        payloads = [None if message is None else message.payload for message in received]
+        self._refresh_entry(entry)
+        rows = join_payloads([item.payload if item else None for item in received], BATCH_SIZE)
+        returned = self._stash.take_gradients(step)
         gradients_applied: list[tuple[str, int]] = []
-        batches = []
-        for batch_step, batch, gradients in self._stash.take_gradients(step):
-            gradients_applied += [(neighbor_id, batch_step) for neighbor_id in gradients]
-            payloads += map(gradients.get, self._neighbors)
-            batches.append(batch)
-        count = 1 + len(batches)
-        rows = join_payloads(payloads, BATCH_SIZE).reshape(count, -1, BATCH_SIZE, ROW_SIZE)
-        embeddings, *returned = self._dequantizers[count].run(rows)
-        mask = self._align_rows(step, entry.origin, received)
-        result = self._model.train_batch(
-            entry.batch, embeddings, mask, list(zip(batches, returned, strict=True))
+        payloads: list[bytes | None] = []
+        for item in returned:
+            self._refresh_entry(item.entry)
+            gradients_applied += [(neighbor_id, item.step) for neighbor_id in item.payloads]
+            payloads += map(item.payloads.get, self._neighbors)
+        count = 1 + len(returned)
+        rows = np.concatenate([rows, join_gradients(payloads)])
+        embeddings, *gradients = self._dequantizers[count].run(
+            rows.reshape(count, -1, BATCH_SIZE, ROW_SIZE)
         )
-        return result, gradients_applied
+        weighted = [
+            (item.entry.batch, values, item.weight)
+            for item, values in zip(returned, gradients, strict=True)
+        ]
+        mask = self._align_rows(step, entry.origin, received)
+        return self._model.train_batch(entry.batch, embeddings, mask, weighted), gradients_applied
 
     def _align_rows(self, step: int, origin: int, received: list[Message | None]) -> Booleans:
         """Return [neighbor, row]: whether the neighbor embedded the sample that `origin` gives."""
-        mask = b""
-        for message in received:
-            if message is None:
-                mask += _NO_ROWS
-            elif message.origin == origin:
-                mask += _ALL_ROWS
-            else:
-                sent = get_batch_origins(self._parameters, step, message.origin)
-                mask += (sent == get_batch_origins(self._parameters, step, origin)).tobytes()
+        origins = [item.origin if item else None for item in received]
+        masks = {None: _NO_ROWS, origin: _ALL_ROWS}
+        for other in set(origins).difference(masks):
+            assert other is not None
+            sent = get_batch_origins(self._parameters, step, other)
+            masks[other] = (sent == get_batch_origins(self._parameters, step, origin)).tobytes()
+        mask = b"".join([masks[item] for item in origins])
         return np.ndarray((len(received), BATCH_SIZE), np.bool_, mask)
 
     def _encode_batch(self, batch_step: int, origin: int) -> StashEntry:
-        return StashEntry(origin, self._model.encode_batch(self._history, batch_step, origin))
+        batch = self._model.encode_batch(self._history, batch_step, origin)
+        return StashEntry(batch_step, origin, batch, self._generation)
+
+    def _refresh_entry(self, entry: StashEntry) -> None:
+        if entry.generation != self._generation:
+            entry.batch = self._model.encode_batch(self._history, entry.step, entry.origin)
+            entry.generation, entry.rows = self._generation, b""

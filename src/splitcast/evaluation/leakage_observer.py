@@ -1,7 +1,7 @@
 """Collects the embeddings and gradients that a curious neighbor receives."""
 
 from collections.abc import Generator
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -13,14 +13,16 @@ from splitcast.evaluation.schedule import BacktestSchedule
 from splitcast.evaluation.site_runner import BacktestSite, RunOptions
 from splitcast.protocol.batch_schedule import get_batch_origins, get_quantity_index
 from splitcast.protocol.messages import (
-    BATCH_SIZE,
     EMBEDDING_SIZE,
     LIVE_ROW_COUNT,
     PIPELINE_DEPTH,
     MessageKind,
-    decode_frames,
 )
-from splitcast.protocol.quantization import dequantize_payloads, quantize_payloads
+from splitcast.protocol.quantization import (
+    dequantize_message,
+    dequantize_payloads,
+    quantize_payloads,
+)
 from splitcast.region.manifest import Manifest
 
 BATCH_OFFSETS = {MessageKind.TRAINING_EMBEDDING: PIPELINE_DEPTH, MessageKind.GRADIENT: 0}
@@ -53,20 +55,19 @@ def observe_neighbor(
     site.set_origin(origin)
     quantity_count = len({manifest.parameters.target, *{"speed"} & dataset.values.keys()})
     for round_index in range(schedule.initial_updates):
-        received = yield from site.run_round(is_paused=False)
+        frames = yield from site.run_round(is_paused=False)
         if round_index < schedule.initial_updates // 2:
             continue
-        frames, _ = decode_frames(b"".join(received.values()))
         for message in (item for frame in frames for item in frame.messages):
             if message.kind not in BATCH_OFFSETS:
                 continue
             batch_step = message.step + BATCH_OFFSETS[message.kind]
             origins = get_batch_origins(manifest.parameters, batch_step, origin)
             rows = (origins - dataset.start) // dataset.parameters.interval_s - 1
-            values = dequantize_payloads([message.payload], BATCH_SIZE)[0]
+            values = dequantize_message(message)
             is_informative = (rows >= 0) & values[:, :-LIVE_ROW_COUNT].any(axis=1)
             quantity_index = get_quantity_index(manifest.parameters, batch_step, quantity_count)
-            cells = rows[is_informative], quantity_index
+            cells: Any = rows[is_informative], quantity_index
             np.add.at(sums[message.kind], cells, values[is_informative])
             np.add.at(counts[message.kind], cells, 1)
     return Observations(

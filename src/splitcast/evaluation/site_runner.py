@@ -23,7 +23,9 @@ from splitcast.evaluation.schedule import BacktestSchedule
 from splitcast.history.site_history import SiteHistory
 from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import Forecaster
-from splitcast.protocol.messages import LIVE_ROW_COUNT, MessageKind, decode_frames
+from splitcast.protocol.budget import FRAME_OVERHEAD
+from splitcast.protocol.codec import FrameDecoder, FrameEncoder
+from splitcast.protocol.messages import LIVE_ROW_COUNT, Frame, Hello, MessageKind
 from splitcast.protocol.quantization import dequantize_payloads, quantize_rows
 from splitcast.region.manifest import Manifest
 from splitcast.schema.instant import Instant
@@ -52,6 +54,10 @@ class SiteResult:
     gradient_count: int
 
 
+def _get_incarnation(site_id: str) -> int:
+    return xxhash.xxh3_64_intdigest(site_id.encode()) | 1
+
+
 class BacktestSite:
     """Owns one site's engine and its simulated clock, for one variant of a backtest."""
 
@@ -69,13 +75,19 @@ class BacktestSite:
             history,
             EngineOptions(model=options.model, sheds_updates=False, follows_wall_clock=False),
             SavedState(),
-            xxhash.xxh3_64_intdigest(site_id.encode()) | 1,
+            _get_incarnation(site_id),
             self._now,
         )
         self._advance_clock(int(LISTEN_DURATION_S / self._parameters.step_period_s) - 1)
         self.engine.recovery.try_complete(self._now, len(self._neighbor_ids))  # it is not paused
         self._advance_clock(1)
         self._frozen_inputs: Frames | None = None
+        period_s = self._parameters.step_period_s
+        self._encoders = {key: FrameEncoder(period_s) for key in self._neighbor_ids}
+        self._decoders = {
+            key: FrameDecoder(period_s, Hello(0, _get_incarnation(key)))
+            for key in self._neighbor_ids
+        }
 
     def set_origin(self, origin: int) -> None:
         """Data time also advances while every detector is silent."""
@@ -83,23 +95,26 @@ class BacktestSite:
         if not self._parameters.replay:  # the origin follows the wall clock, with a delay
             self._now = Instant(self._now.monotonic, origin + self._parameters.interval_s - 1)
 
-    def run_round(self, is_paused: bool) -> Generator[Frames, Frames, Frames]:
-        """Return the received frames."""
+    def run_round(self, is_paused: bool) -> Generator[Frames, Frames, list[Frame]]:
+        """Return the received frames. Those for a paused site wait for it, as in a socket."""
         self._advance_clock(1)
-        if is_paused:
-            yield {}
-            return {}
-        if self.engine.run_step(self._now):
-            self.engine.confirm_step(self._now)
-            self.engine.publish_step()
-        received = yield {} if self._options.is_isolated else self.engine.take_frames(self._now)
-        for sender, data in received.items():
-            for frame in decode_frames(data)[0]:
+        engine, exchange, sent = self.engine, self.engine.exchange, {}
+        if not is_paused and engine.run_steps(self._now):
+            engine.confirm_steps(self._now)
+            engine.publish_step()
+        if not self._options.is_isolated:
+            for key, frame in exchange.take_frames(list(exchange.unsent_costs), self._now).items():
+                sent[key] = self._encoders[key].encode_frame(frame)
+                exchange.bucket.charge_bytes(len(sent[key]) + FRAME_OVERHEAD)
+        frames = []
+        for sender, data in (yield sent).items():
+            for frame in self._decoders[sender].decode_frames(data):
+                frames.append(frame)
                 if not self._options.returns_gradients:
                     kept = [item for item in frame.messages if item.kind != MessageKind.GRADIENT]
                     frame = replace(frame, messages=tuple(kept))
-                self.engine.receive_frame(sender, frame, self._now)
-        return received
+                exchange.receive_frame(sender, frame, self._now)
+        return frames
 
     def exchange_frozen_embeddings(self, origin: int) -> Generator[Frames, Frames, None]:
         """Run a round in which the last saved weights send only their live embeddings."""

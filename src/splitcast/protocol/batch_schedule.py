@@ -18,6 +18,7 @@ WINDOW_DAYS = (2, 7, 28, 28, 366, 366, 366, 366)
 # much faster, and has no updates to spare.
 CYCLE_LENGTH = 8  # batches
 LIVE_CYCLE_COUNT = 8
+SET_LENGTH = CYCLE_LENGTH * LIVE_CYCLE_COUNT  # steps of a live site
 SPEED_SET_PERIOD = 3  # one set in this many trains speed, at a site that has it beside the target
 
 
@@ -29,6 +30,15 @@ def get_batch_number(parameters: RegionParameters, batch_step: int) -> int:
     """Steps with the same number have the same samples, as long as the origin does not move."""
     cycle, position = divmod(batch_step, CYCLE_LENGTH)
     return cycle // get_cycle_count(parameters) * CYCLE_LENGTH + position
+
+
+def get_lookahead_step(step: int) -> int:
+    """Return the first use of the batch whose shared embeddings are sent in the cycle of `step`.
+
+    Cycle c of a live site's set sends batch c of the next set, which spreads the traffic evenly.
+    """
+    set_number, offset = divmod(step, SET_LENGTH)
+    return (set_number + 1) * SET_LENGTH + offset // CYCLE_LENGTH
 
 
 def get_quantity_index(parameters: RegionParameters, batch_step: int, quantity_count: int) -> int:

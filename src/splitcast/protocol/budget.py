@@ -5,12 +5,9 @@ the limits (10 B and 2 B) covers what the kernel sends before it can be charged:
 and retransmissions. `transport/flow_control.py` limits those.
 """
 
-import math
-
 REFILL_FRACTION = 0.86
 BURST_FRACTION = 0.46
 UNACKNOWLEDGED_FRACTION = 0.36
-ACKNOWLEDGMENT_FRACTION = 0.32
 RETRANSMISSION_COUNT = 3  # within 1 s of a send, if nothing is acknowledged
 BACKLOG_FRACTION = UNACKNOWLEDGED_FRACTION * RETRANSMISSION_COUNT / 2
 
@@ -21,14 +18,20 @@ FRAME_OVERHEAD = TLS_RECORD_OVERHEAD + SEGMENTS_PER_FRAME * SEGMENT_OVERHEAD
 
 
 class TokenBucket:
+    """The wire bytes that a site may send now, and the limits that follow from its budget."""
+
     def __init__(self, budget_bytes_per_s: float, monotonic: float) -> None:
+        self.set_budget(budget_bytes_per_s)
+        # Starting empty keeps a restart from granting a second burst.
+        self._tokens = 0.0
+        self._refilled_at = monotonic
+
+    def set_budget(self, budget_bytes_per_s: float) -> None:
+        self.budget_bytes_per_s = budget_bytes_per_s
         self.refill_rate = REFILL_FRACTION * budget_bytes_per_s
         self.burst = BURST_FRACTION * budget_bytes_per_s
         self.unacknowledged_limit = UNACKNOWLEDGED_FRACTION * budget_bytes_per_s
         self.backlog_limit = BACKLOG_FRACTION * budget_bytes_per_s
-        # Starting empty keeps a restart from granting a second burst.
-        self._tokens = 0.0
-        self._refilled_at = monotonic
 
     def get_tokens(self, monotonic: float) -> float:
         if monotonic > self._refilled_at:
@@ -49,14 +52,3 @@ class TokenBucket:
     def charge_bytes(self, byte_count: float) -> None:
         """Deduct `byte_count`, into debt if necessary. A negative count refunds an estimate."""
         self._tokens -= byte_count
-
-
-def compute_frame_interval(degree: int, budget_bytes_per_s: int, step_period_s: float) -> int:
-    """Return the steps that neighbors must leave between frames.
-
-    TCP acknowledgments are outbound traffic that the receiver cannot withhold, so a hub with a
-    small budget has to slow its senders.
-    """
-    acknowledgment_bytes = degree * SEGMENTS_PER_FRAME * SEGMENT_OVERHEAD
-    allowed_bytes = ACKNOWLEDGMENT_FRACTION * budget_bytes_per_s * step_period_s
-    return min(max(math.ceil(acknowledgment_bytes / allowed_bytes), 1), 255)

@@ -1,27 +1,33 @@
-"""The wire format: versioned, fixed-size, little-endian records.
+"""What neighbors tell each other. `codec.py` turns these records into bytes.
 
-A connection carries one `Hello` in each direction, then frames. A frame is a header, followed by
-at most one message of each kind in `MessageKind` order. The header's flags name the kinds present,
-so the first two bytes determine the frame size and no length field can be abused.
+A connection carries one `Hello` in each direction, then frames. A frame states the sender's clocks,
+and carries at most one live embedding or renewal, one training embedding and a few gradients.
 """
 
 import math
-import struct
-from enum import IntEnum
+from enum import IntEnum, IntFlag
 
 import xxhash
 from msgspec import Struct
-from msgspec.structs import astuple, replace
 
+from splitcast import __version__
 from splitcast.schema.region_parameters import RegionParameters
 
-WIRE_VERSION = 5
+MIN_WIRE_VERSION = WIRE_VERSION = 6  # the oldest and the newest that this release speaks
 BATCH_SIZE = 2
 LIVE_ROW_COUNT = 2  # the target, then speed; a sender without speeds omits the second
-EMBEDDING_SIZE = 96 + LIVE_ROW_COUNT  # the last values flag which of those quantities a row holds
-ROW_SIZE = EMBEDDING_SIZE + 2  # int8 values, then a bfloat16 scale
-PIPELINE_DEPTH = 2  # a training embedding with tag s belongs to batch s + PIPELINE_DEPTH
+MAX_SLOT_COUNT = 16
+SLOT_COUNT = 16  # that this release fills; an edge uses the lower count of its two ends
+SLOT_SIZE = 6  # channels of one byte
+GRADIENT_SLOT_SIZE = 2  # only the first channels of a slot are learned
+SCALE_SIZE = 2  # a bfloat16 ends each row
+EMBEDDING_SIZE = SLOT_COUNT * SLOT_SIZE + LIVE_ROW_COUNT  # the last values flag the row's quantity
+ROW_SIZE = EMBEDDING_SIZE + SCALE_SIZE
+GRADIENT_ROW_SIZE = SLOT_COUNT * GRADIENT_SLOT_SIZE + SCALE_SIZE
+PIPELINE_DEPTH = 2  # steps from a training embedding to its batch, unless it is sent a set ahead
 MAX_STALENESS = 3  # steps
+MAX_GRADIENT_COUNT = 3  # per frame
+MAX_LEAD = 255  # see Message
 
 
 class ProtocolError(Exception):
@@ -29,48 +35,81 @@ class ProtocolError(Exception):
 
 
 class VersionError(ProtocolError):
-    """The neighbor uses another version of the wire format."""
+    """The two ends have no version of the wire format in common."""
+
+
+class EpochError(ProtocolError):
+    """One end is a replica that has been replaced as its site's trainer."""
+
+
+class Feature(IntFlag):
+    """Optional fields. A connection uses those that both of its ends offer."""
+
+    SPEED_ROW = 1  # the second row of a live embedding
 
 
 class MessageKind(IntEnum):
-    """In order of sending priority."""
-
     LIVE_EMBEDDING = 0
     GRADIENT = 1
     TRAINING_EMBEDDING = 2
+    RENEWAL = 3  # the saved step `step` gives exactly the live embedding `embedding_id`
 
 
 class Message(Struct, frozen=True, gc=False):
     kind: MessageKind
-    step: int  # the sender's saved step that produced the payload
-    origin: int  # Unix seconds; 0 in a gradient
+    step: int  # a saved step of the sender
+    origin: int  # Unix seconds; 0 in a gradient and in a renewal
     incarnation: int  # of the process that produced the embedding; a gradient returns it
     payload: bytes
+    # Steps from the tag of a training embedding to the batch step that it describes. A gradient's
+    # `step` is that batch step, so there `lead` names the embedding that it answers.
+    lead: int = PIPELINE_DEPTH
+    is_shared: bool = False  # this training embedding serves all uses of its batch
+    embedding_id: int = 0  # of a live embedding
     # Not sent. The receiver's monotonic time until which a live embedding is proven to be fresh.
     expiry_time: float = math.inf
 
 
+class EdgeRates(Struct, frozen=True, gc=False):
+    """How often an edge carries each kind of traffic. See `rates.py`."""
+
+    frame_interval: int = 1  # steps between frames
+    batch_interval: int = 1  # steps between training embeddings
+
+
+class EdgeTerms(Struct, frozen=True):
+    """What a site states of an edge, and changes only with its settings or its manifest."""
+
+    rates: EdgeRates = EdgeRates()  # the highest that its budget allows
+    manifest_revision: int = 0
+    removal_revision: int = 0  # see Manifest
+    weights_id: int = 0  # of its pretrained weights
+    slot_digests: tuple[int, ...] = (0,) * SLOT_COUNT  # of each sent slot's detectors; 0 if empty
+
+
 class Frame(Struct, frozen=True, gc=False):
-    serving: bool
     incarnation: int
     model_id: int
     region_time: float
     monotonic: float
     wall: float
-    receiver_incarnation: int  # echoed, so that a restarted receiver can tell that a frame is fresh
-    receiver_step: int  # the clock step that earlier incarnations of the receiver would have now
-    messages: tuple[Message, ...] = ()
-    has_duplicate: bool = False  # the sender has seen two processes with the receiver's identity
     # A time that the monotonic clock of `receiver_incarnation` had passed when this frame was sent.
     receiver_monotonic: float = 0.0
+    messages: tuple[Message, ...] = ()
+    terms: EdgeTerms = EdgeTerms()
+    receiver_incarnation: int = 0  # echoed, so that a restarted receiver can tell a fresh frame
+    receiver_step: int = 0  # the clock step that earlier incarnations of the receiver would have
     # In a replay region, the edges between the sender and a site whose readings reach the origin.
     origin_distance: int = 0
-    justified_time: float = 0.0  # see protocol/clock.py; it is sent in whole days
     origin_removal_count: int = 0  # see engine/replay_origin.py
+    justified_time: float = 0.0  # see protocol/clock.py; it is sent in whole days
+    serving: bool = False
+    has_duplicate: bool = False  # the sender has seen two processes with the receiver's identity
     origin_may_be_removed: bool = False
+    lacks_embedding: bool = False  # the sender has got a renewal of an embedding that it lacks
 
 
-class PeerRecord(Struct, frozen=True, array_like=True):
+class PeerRecord(Struct, frozen=True, array_like=True, gc=False):
     """What a site stores of a neighbor, and returns only to that neighbor."""
 
     epoch: int = 0  # of its newest accepted connection
@@ -80,47 +119,19 @@ class PeerRecord(Struct, frozen=True, array_like=True):
 
 
 class Hello(Struct, frozen=True):
+    """What is constant for a connection."""
+
     edge_digest: int
-    frame_interval: int  # minimum number of steps between frames that the sender can acknowledge
     incarnation: int = 0
+    model_id: int = 0
     epoch: int = 0  # in which the sender's replicas elected it; 0 without replicas
     refused_incarnation: int = 0  # of a second process that uses the receiver's identity
-    layout_digest: int = 0
-    manifest_revision: int = 0
-    removal_revision: int = 0  # see Manifest
     receiver_record: PeerRecord = PeerRecord()
-
-
-_HELLO = struct.Struct("<BQBQQQQIIQQQq")
-_HEADER = struct.Struct("<BBQQqqqQQqBHH")
-_MESSAGE_HEADER = struct.Struct("<QQQ")
-_SERVING_FLAG = 1 << len(MessageKind)
-_DUPLICATE_FLAG = 2 * _SERVING_FLAG
-_SPEED_ROW_FLAG = 2 * _DUPLICATE_FLAG
-_PAYLOAD_SIZES = {
-    MessageKind.LIVE_EMBEDDING: ROW_SIZE,
-    MessageKind.GRADIENT: BATCH_SIZE * ROW_SIZE,
-    MessageKind.TRAINING_EMBEDDING: BATCH_SIZE * ROW_SIZE,
-}
-
-HELLO_SIZE = _HELLO.size
-HEADER_SIZE = _HEADER.size
-MESSAGE_SIZES = {kind: _MESSAGE_HEADER.size + size for kind, size in _PAYLOAD_SIZES.items()}
-
-_LAYOUTS = [  # by flags: the kinds and sizes of the messages
-    [
-        (kind, size + ROW_SIZE * (flags >= _SPEED_ROW_FLAG and kind is MessageKind.LIVE_EMBEDDING))
-        for kind, size in MESSAGE_SIZES.items()
-        if flags >> kind & 1
-    ]
-    for flags in range(2 * _SPEED_ROW_FLAG)
-]
-_FRAME_SIZES = [HEADER_SIZE + sum(size for _, size in layout) for layout in _LAYOUTS]
-
-
-def get_message_size(message: Message) -> int:
-    """It is that of MESSAGE_SIZES, and one row more for a live embedding with speeds."""
-    return _MESSAGE_HEADER.size + len(message.payload)
+    release: str = __version__
+    slot_count: int = SLOT_COUNT
+    features: int = Feature.SPEED_ROW
+    min_version: int = MIN_WIRE_VERSION
+    max_version: int = WIRE_VERSION
 
 
 def compute_edge_digest(parameters: RegionParameters) -> int:
@@ -133,93 +144,12 @@ def compute_edge_digest(parameters: RegionParameters) -> int:
         parameters.replay,
         float(parameters.step_period_s),
         parameters.history_days,
-        BATCH_SIZE,
-        EMBEDDING_SIZE,
-        HEADER_SIZE,
     )
     return xxhash.xxh3_64_intdigest(repr(shared).encode())
 
 
-def encode_hello(hello: Hello) -> bytes:
-    *fields, record = astuple(hello)
-    return _HELLO.pack(WIRE_VERSION, *fields, *astuple(record))
-
-
-def decode_hello(data: bytes) -> Hello | None:
-    """Return None if `data` is incomplete. The size depends on the version, which comes first."""
-    if data and data[0] != WIRE_VERSION:
-        raise VersionError(
-            f"the neighbor uses wire format version {data[0]} and this site version {WIRE_VERSION}"
-        )
-    if len(data) < HELLO_SIZE:
-        return None
-    _, *fields, epoch, incarnation, saved_step, wall = _HELLO.unpack_from(data)
-    return replace(Hello(*fields), receiver_record=PeerRecord(epoch, incarnation, saved_step, wall))
-
-
-def encode_frame(frame: Frame) -> bytes:
-    flags = _SERVING_FLAG * frame.serving | _DUPLICATE_FLAG * frame.has_duplicate
-    parts = [b""] * len(_PAYLOAD_SIZES)
-    for message in frame.messages:
-        flags |= 1 << message.kind
-        flags |= _SPEED_ROW_FLAG * (len(message.payload) > _PAYLOAD_SIZES[message.kind])
-        header = _MESSAGE_HEADER.pack(message.step, message.origin, message.incarnation)
-        parts[message.kind] = header + message.payload
-    return _HEADER.pack(
-        WIRE_VERSION,
-        flags,
-        frame.incarnation,
-        frame.model_id,
-        int(frame.region_time * 1e6),
-        int(frame.monotonic * 1e6),
-        int(frame.wall * 1e6),
-        frame.receiver_incarnation,
-        frame.receiver_step,
-        int(frame.receiver_monotonic * 1e6),
-        frame.origin_distance,
-        min(int(frame.justified_time // 86400), 2**16 - 1),
-        frame.origin_removal_count << 1 | frame.origin_may_be_removed,
-    ) + b"".join(parts)
-
-
-def decode_frames(data: bytes) -> tuple[list[Frame], bytes]:
-    """Return the complete frames at the start of `data` and the remaining bytes."""
-    frames = []
-    offset = 0
-    while len(data) - offset >= HEADER_SIZE:
-        version, flags, incarnation, model_id, region_us, monotonic_us, wall_us, *echoed = (
-            _HEADER.unpack_from(data, offset)
-        )
-        if flags >= len(_FRAME_SIZES):
-            raise ProtocolError(f"unknown frame flags {flags:#x}")
-        if version != WIRE_VERSION:
-            raise ProtocolError(f"frame version is {version}, expected {WIRE_VERSION}")
-        if len(data) - offset < _FRAME_SIZES[flags]:
-            break
-        offset += HEADER_SIZE
-        messages = []
-        for kind, size in _LAYOUTS[flags]:
-            step, origin, producer = _MESSAGE_HEADER.unpack_from(data, offset)
-            payload = data[offset + _MESSAGE_HEADER.size : offset + size]
-            messages.append(Message(kind, step, origin, producer, payload))
-            offset += size
-        frames.append(
-            Frame(
-                flags & _SERVING_FLAG != 0,
-                incarnation,
-                model_id,
-                region_us / 1e6,
-                monotonic_us / 1e6,
-                wall_us / 1e6,
-                echoed[0],
-                echoed[1],
-                tuple(messages),
-                flags & _DUPLICATE_FLAG != 0,
-                echoed[2] / 1e6,
-                echoed[3],
-                echoed[4] * 86400.0,
-                echoed[5] >> 1,
-                echoed[5] & 1 != 0,
-            )
-        )
-    return frames, data[offset:]
+def compute_embedding_id(incarnation: int, origin: int, terms: EdgeTerms, payload: bytes) -> int:
+    """Return the 32 bits by which a renewal names a live embedding."""
+    return xxhash.xxh32_intdigest(
+        repr((incarnation, origin, terms.slot_digests)).encode() + payload
+    )

@@ -5,11 +5,26 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from splitcast.protocol.messages import EMBEDDING_SIZE, ROW_SIZE
+from splitcast.protocol.messages import (
+    BATCH_SIZE,
+    EMBEDDING_SIZE,
+    GRADIENT_ROW_SIZE,
+    GRADIENT_SLOT_SIZE,
+    ROW_SIZE,
+    SLOT_COUNT,
+    SLOT_SIZE,
+    Message,
+    MessageKind,
+)
 
 # High byte of the bfloat16 2**19. Negative, infinite and NaN scales have a larger high byte.
 MAX_SCALE_HIGH_BYTE = 0x49
 MIN_MAGNITUDE = np.float32(1e-20)
+# The bytes of a row that a gradient carries: the learned channels of each slot, and the scale.
+GRADIENT_COLUMNS = np.array(
+    [slot * SLOT_SIZE + index for slot in range(SLOT_COUNT) for index in range(GRADIENT_SLOT_SIZE)]
+    + list(range(EMBEDDING_SIZE, ROW_SIZE))
+)
 
 
 def quantize_rows(values: NDArray[np.float32]) -> NDArray[np.int8]:
@@ -53,6 +68,34 @@ def join_payloads(payloads: list[bytes | None], row_count: int) -> NDArray[np.in
     return np.ndarray((len(payloads), row_count, ROW_SIZE), np.int8, data)
 
 
-def has_valid_scales(payload: bytes) -> bool:
+def join_gradients(payloads: list[bytes | None]) -> NDArray[np.int8]:
+    """Return [len(payloads), BATCH_SIZE, ROW_SIZE], with zeros in the channels without weights."""
+    missing = bytes(BATCH_SIZE * GRADIENT_ROW_SIZE)
+    data = b"".join([payload or missing for payload in payloads])
+    rows = np.zeros((len(payloads), BATCH_SIZE, ROW_SIZE), np.int8)
+    rows[..., GRADIENT_COLUMNS] = np.ndarray((*rows.shape[:2], GRADIENT_ROW_SIZE), np.int8, data)
+    return rows
+
+
+def dequantize_message(message: Message) -> NDArray[np.float32]:
+    """Return [row, EMBEDDING_SIZE]."""
+    if message.kind is MessageKind.GRADIENT:
+        return dequantize_rows(join_gradients([message.payload])[0])
+    return dequantize_rows(join_payloads([message.payload], len(message.payload) // ROW_SIZE)[0])
+
+
+def has_valid_scales(payload: bytes, row_size: int = ROW_SIZE) -> bool:
     """Test the high byte of each row's scale, which bounds every value of the payload."""
-    return max(payload[ROW_SIZE - 1 :: ROW_SIZE]) < MAX_SCALE_HIGH_BYTE
+    return max(payload[row_size - 1 :: row_size]) < MAX_SCALE_HIGH_BYTE
+
+
+def create_slot_mask(is_kept: list[bool]) -> bytes:
+    """Return a row that has all bits set, except in the slots that `is_kept` excludes."""
+    slots = b"".join((b"\xff" if flag else b"\0") * SLOT_SIZE for flag in is_kept)
+    return slots.ljust(ROW_SIZE, b"\xff")
+
+
+def mask_slots(payload: bytes, mask: bytes) -> bytes:
+    """Zero the slots of each row that `mask` excludes. The model takes those for absent."""
+    masks = int.from_bytes(mask * (len(payload) // ROW_SIZE))
+    return (int.from_bytes(payload) & masks).to_bytes(len(payload))

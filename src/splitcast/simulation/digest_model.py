@@ -15,13 +15,14 @@ from splitcast.history.site_history import SiteHistory
 from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import Forecaster, LiveEncoding, Prediction
 from splitcast.model.site_model import EncodedBatch, ReturnedGradient, SiteModel, TrainResult
-from splitcast.protocol.messages import BATCH_SIZE, EMBEDDING_SIZE
+from splitcast.protocol.messages import BATCH_SIZE, EMBEDDING_SIZE, SLOT_COUNT
 from splitcast.region.blocks import Partition
 from splitcast.region.manifest import Manifest, SiteEntry
 from splitcast.schema.arrays import Booleans, Floats
 from splitcast.schema.quantities import HORIZONS_MIN
 from splitcast.simulation.observed_model import ObservedModel
 
+SERVING_INTERVAL = 6  # mean updates between two changes of the live embeddings
 _VALUE_TABLE = np.random.default_rng(0).standard_normal(1 << 17, np.float32)
 
 
@@ -68,7 +69,20 @@ class DigestModel(SiteModel):
         self, manifest: Manifest, site_id: str, config: ModelConfig, partition: Partition = ()
     ) -> None:
         self._site = manifest.sites[site_id]
-        self._digest = xxhash.xxh3_64_intdigest(site_id.encode())
+        self._site_id, self._revision = site_id, manifest.revision
+        self._digest = self._serving_digest = xxhash.xxh3_64_intdigest(site_id.encode())
+
+    def reconfigure(
+        self, manifest: Manifest, config: ModelConfig, partition: Partition = ()
+    ) -> SiteModel:
+        model = DigestModel(manifest, self._site_id, config, partition)
+        model.load_state(self.get_state())
+        return model
+
+    def get_slot_digests(self, neighbor_id: str) -> tuple[tuple[int, ...], tuple[int, ...]]:
+        """Each revision of the manifest puts other detectors into every second slot."""
+        digests = tuple(1 + slot % 2 * self._revision for slot in range(SLOT_COUNT))
+        return digests, digests
 
     def encode_batch(
         self, history: SiteHistory | History, batch_step: int, origin: int
@@ -86,6 +100,8 @@ class DigestModel(SiteModel):
         gradients = (item[1] for item in returned_gradients)
         for array in (batch.embeddings, neighbor_embeddings, neighbor_mask, *gradients):
             self._digest = xxhash.xxh3_64_intdigest(array.tobytes(), self._digest)
+        if self._digest % SERVING_INTERVAL == 0:
+            self._serving_digest = self._digest
         values = _derive_values(self._digest, len(self._site.neighbors), BATCH_SIZE)
         return TrainResult(0.0, values, np.ones(len(values), np.bool_))
 
@@ -93,13 +109,14 @@ class DigestModel(SiteModel):
         """It has no members to weigh."""
 
     def create_forecaster(self) -> Forecaster:
-        return DigestForecaster(self._site, self._digest)
+        """Its live embeddings change every few updates, so that the others are renewals."""
+        return DigestForecaster(self._site, self._serving_digest)
 
     def get_state(self) -> dict[str, Floats]:
-        return {"digest": np.array([self._digest], np.uint64)}
+        return {"digest": np.array([self._digest, self._serving_digest], np.uint64)}
 
     def load_state(self, state: dict[str, Floats]) -> None:
-        self._digest = int(state["digest"][0])
+        self._digest, self._serving_digest = state["digest"].tolist()
 
 
 class ObservedDigestModel(ObservedModel, DigestModel):

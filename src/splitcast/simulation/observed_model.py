@@ -23,6 +23,7 @@ from splitcast.region.manifest import Manifest
 from splitcast.schema.arrays import Booleans, Floats, Integers
 
 RECORD_LIMIT = 12
+BATCH_RECORD_LIMIT = 256  # a shared batch is encoded up to two sets before its gradient
 
 
 class PredictionRecord(NamedTuple):
@@ -41,7 +42,7 @@ class BatchRecord(NamedTuple):
 class TrainingInputs(NamedTuple):
     batch: BatchRecord
     neighbor_mask: Booleans
-    gradients: list[tuple[int, Floats]]  # (batch step, [neighbor, row, value])
+    gradients: list[tuple[int, Floats, int]]  # (batch step, [neighbor, row, value], weight)
 
 
 def compute_state_digest(state: dict[str, NDArray[Any]]) -> int:
@@ -52,17 +53,17 @@ def compute_state_digest(state: dict[str, NDArray[Any]]) -> int:
 
 
 class ObservedForecaster(Forecaster):
-    def __init__(
-        self, source: Forecaster, digest: int, predictions: deque[PredictionRecord]
-    ) -> None:
+    def __init__(self, source: Forecaster, digest: int, model: "ObservedModel") -> None:
         self._source = source
         self._state_digest = digest
-        self._records = predictions
+        self._model = model
 
     def encode_live(
         self, history: SiteHistory | History, origin: int, block_limit: int | None = None
     ) -> LiveEncoding:
-        return self._source.encode_live(history, origin, block_limit)
+        encoding = self._source.encode_live(history, origin, block_limit)
+        self._model.live_embeddings = encoding.embeddings
+        return encoding
 
     def prepare_origin(self, encoding: LiveEncoding, origin: int, block_limit: int) -> None:
         self._source.prepare_origin(encoding, origin, block_limit)
@@ -72,7 +73,7 @@ class ObservedForecaster(Forecaster):
     ) -> Prediction:
         prediction = self._source.predict(encoding, neighbor_embeddings, neighbor_mask)
         prediction = replace(prediction, values=prediction.values.copy())  # identifies this call
-        self._records.appendleft(
+        self._model.predictions.appendleft(
             PredictionRecord(
                 prediction.values, self._state_digest, neighbor_embeddings, neighbor_mask
             )
@@ -85,9 +86,22 @@ class ObservedModel(SiteModel):
         self, manifest: Manifest, site_id: str, config: ModelConfig, partition: Partition = ()
     ) -> None:
         super().__init__(manifest, site_id, config, partition)
-        self.batches: deque[BatchRecord] = deque(maxlen=RECORD_LIMIT)  # newest first
+        self._reset_records()
+
+    def reconfigure(
+        self, manifest: Manifest, config: ModelConfig, partition: Partition = ()
+    ) -> SiteModel:
+        model = object.__new__(type(self))
+        vars(model).update(vars(super().reconfigure(manifest, config, partition)))
+        model._reset_records()
+        return model
+
+    def _reset_records(self) -> None:
+        self.batches: deque[BatchRecord] = deque(maxlen=BATCH_RECORD_LIMIT)  # newest first
         self.predictions: deque[PredictionRecord] = deque(maxlen=RECORD_LIMIT)  # newest first
         self.training_inputs: list[TrainingInputs] = []  # emptied by the reader
+        self.new_batches: list[BatchRecord] = []  # emptied by the reader
+        self.live_embeddings: Floats | None = None  # the newest, [neighbor, row, value]
 
     def encode_batch(
         self, history: SiteHistory | History, batch_step: int, origin: int
@@ -95,6 +109,7 @@ class ObservedModel(SiteModel):
         batch = super().encode_batch(history, batch_step, origin)
         origins = get_batch_origins(history.parameters, batch_step, origin)
         self.batches.appendleft(BatchRecord(batch, batch_step, origins))
+        self.new_batches.append(self.batches[0])
         return batch
 
     def train_batch(
@@ -104,7 +119,10 @@ class ObservedModel(SiteModel):
         neighbor_mask: Booleans,
         returned_gradients: Sequence[ReturnedGradient],
     ) -> TrainResult:
-        gradients = [(self._find_record(item[0]).step, item[1]) for item in returned_gradients]
+        gradients = [
+            (self._find_record(item[0]).step, item[1], item[2] if len(item) > 2 else 1)
+            for item in returned_gradients
+        ]
         self.training_inputs.append(
             TrainingInputs(self._find_record(batch), neighbor_mask, gradients)
         )
@@ -112,7 +130,7 @@ class ObservedModel(SiteModel):
 
     def create_forecaster(self) -> Forecaster:
         digest = compute_state_digest(self.get_state())
-        return ObservedForecaster(super().create_forecaster(), digest, self.predictions)
+        return ObservedForecaster(super().create_forecaster(), digest, self)
 
     def _find_record(self, batch: EncodedBatch) -> BatchRecord:
         return next(record for record in self.batches if record.batch is batch)

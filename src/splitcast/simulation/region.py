@@ -45,6 +45,14 @@ def build_region(schedule: Schedule) -> dict[str, tuple[Manifest, ReadingBlock]]
     return {site_id: (manifest, readings[site_id]) for site_id, manifest in manifests.items()}
 
 
+def change_layout(manifest: Manifest, site_id: str) -> Manifest:
+    """Return a later revision, in which a link of `site_id` is removed."""
+    own_ids = manifest.sites[site_id].detectors
+    removed = next((link for link in manifest.links if link.from_detector in own_ids), None)
+    links = tuple(link for link in manifest.links if link is not removed)
+    return structs.replace(manifest, revision=manifest.revision + 1, links=links)
+
+
 def select_readings(block: ReadingBlock, start: float, end: float) -> ReadingBlock:
     """Return the rows whose interval ends within the simulated times (start, end]."""
     times = block.timestamps + (PARAMETERS.interval_s - START_WALL_TIME)

@@ -28,7 +28,7 @@ class FaultKind(StrEnum):
     CORRUPT_DISK = auto()
     SLOW_DISK = auto()  # seconds per commit
     FULL_DISK = auto()  # probability that a commit fails
-    RECONFIGURATION = auto()  # probability per step that a successor replaces the engine
+    RECONFIGURATION = auto()  # probability per step that the engine gets a new model
     CLOCK_RATE = auto()  # local seconds per true second; the wall clock is corrected at the end
     MONOTONIC_JUMP = auto()  # seconds, permanent
     WALL_JUMP = auto()  # seconds, corrected when the fault ends
@@ -40,6 +40,8 @@ class FaultKind(StrEnum):
     RESENT_MESSAGES = auto()  # old messages in new frames
     DELAY_SPIKE = auto()  # packets are held, and all delivered when the fault ends
     OVERLOAD = auto()  # maximum lateness of a step, in step periods
+    LOST_FRAMES = auto()  # probability that a frame, with its embedding or renewal, is not sent
+    LAYOUT_CHANGE = auto()  # the site has another manifest than its neighbors until the fault ends
 
 
 class CrashPoint(StrEnum):
@@ -66,7 +68,12 @@ CLOCK_KINDS = (
     FaultKind.ABSURD_TIMES,
 )
 # A seed keeps its faults, since tests name seeds, so these have generators of their own.
-_SEPARATE_KINDS = (FaultKind.DELAY_SPIKE, FaultKind.OVERLOAD)
+_SEPARATE_KINDS = (
+    FaultKind.DELAY_SPIKE,
+    FaultKind.OVERLOAD,
+    FaultKind.LOST_FRAMES,
+    FaultKind.LAYOUT_CHANGE,
+)
 _DRAWN_KINDS: list[FaultKind] = [kind for kind in FaultKind if kind not in _SEPARATE_KINDS]
 _GROUP_KINDS = (
     FaultKind.PARTITION,
@@ -85,6 +92,7 @@ _MAGNITUDES: dict[FaultKind, tuple[float, ...]] = {
     FaultKind.SLOW_DISK: (0.3, 0.8, 2.5, 60.0),
     FaultKind.FULL_DISK: (0.3, 1.0),
     FaultKind.RECONFIGURATION: (0.2, 1.0),
+    FaultKind.LOST_FRAMES: (0.2, 0.6),
     FaultKind.OVERLOAD: (0.7, 2.5),
     FaultKind.CLOCK_RATE: (0.5, 0.98, 1.005, 1.05, 2.0, 10.0),
     FaultKind.MONOTONIC_JUMP: (0.7, 30.0, 86400.0),

@@ -1,5 +1,6 @@
 """Drives one production engine as the site process does, and reports to the checkers."""
 
+import dataclasses
 import math
 import random
 from collections import Counter
@@ -9,7 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from splitcast.engine.checkpoint import PendingStep, Provenance
-from splitcast.engine.engine import Engine, EngineOptions
+from splitcast.engine.engine import SLOW_COMMIT_FRACTION, Engine, EngineOptions
 from splitcast.history.history import History
 from splitcast.region.manifest import Manifest
 from splitcast.schema.forecast import Forecast
@@ -20,7 +21,7 @@ from splitcast.simulation.forecast_checks import ForecastChecker
 from splitcast.simulation.host import Host
 from splitcast.simulation.network import SimulatedNetwork
 from splitcast.simulation.observed_model import ObservedModel
-from splitcast.simulation.region import select_readings
+from splitcast.simulation.region import change_layout, select_readings
 from splitcast.simulation.schedule import CrashPoint, FaultKind, Schedule
 from splitcast.simulation.step_checks import SavedStep, StepChecker
 from splitcast.simulation.transport import ObservedMachine, SimulatedTransport
@@ -57,7 +58,7 @@ class SimulatedSite:
         self.shed_time = -math.inf  # of the newest saved step without an update
         self.degraded_time = 0.0  # of the newest request without a joint forecast
         self.counts: Counter[str] = Counter()
-        self._manifest = manifest
+        self._manifest, self._changed_manifest = manifest, change_layout(manifest, site_id)
         self._readings = readings
         self._feed_time = -math.inf
         self._history = History(
@@ -87,7 +88,7 @@ class SimulatedSite:
         self.start_time = self.time
         self.steps.check_resumed_state(self.get_model(), saved_state.checkpoint)
         self.rollbacks.record_start(saved_state, self.engine.incarnation)
-        return self._run_trainer(self.engine, self.transport.start_machine(self.engine))
+        return self._run_trainer(self.engine, self.transport.start_machine(self.engine.exchange))
 
     def crash_process(self) -> None:
         self.engine = self.crash_point = None
@@ -136,45 +137,56 @@ class SimulatedSite:
                     yield min(wait_s, fault.end - self.time)
                     if self.engine is not engine:
                         return
-                fault = self.host.find_fault(FaultKind.RECONFIGURATION, self.time)
-                if fault and self._generator.random() < fault.magnitude:
-                    engine = self._replace_engine(engine)
-                    machine.set_engine(engine, self._read_clocks())
+                self._follow_faults(engine, machine)
                 yield from self._run_step(engine, machine)
                 yield 1e-4
 
-    def _replace_engine(self, engine: Engine) -> Engine:
-        self.engine = engine.create_successor(
-            self._manifest, self._history, self._options, self._read_clocks()
-        )
-        self.steps.check_resumed_state(self.get_model(), self.host.saved_state.checkpoint)
-        return self.engine
+    def _follow_faults(self, engine: Engine, machine: ObservedMachine) -> None:
+        """Reconfigure the engine as the faults say."""
+        manifest, options = self._manifest, engine.options
+        if self.host.find_fault(FaultKind.LAYOUT_CHANGE, self.time):
+            manifest = self._changed_manifest
+        fault = self.host.find_fault(FaultKind.RECONFIGURATION, self.time)
+        if fault and self._generator.random() < fault.magnitude:
+            limit = self._options.model.returned_gradient_limit * self._generator.uniform(1, 1.01)
+            model = dataclasses.replace(options.model, returned_gradient_limit=limit)
+            options = dataclasses.replace(options, model=model)
+        if manifest is not engine.manifest or options is not engine.options:
+            engine.reconfigure(manifest, self._history, options, self._read_clocks())
+            machine.set_neighbors(engine.neighbors, self._read_clocks())
+            self.steps.check_resumed_state(self.get_model(), self.host.saved_state.checkpoint)
 
     def _run_step(self, engine: Engine, machine: ObservedMachine) -> Iterator[float]:
         window = machine.receive_frames(self._read_clocks())
         if self._crash_at(CrashPoint.AFTER_RECEIVE):
             return
-        if pending := engine.run_step(self._read_clocks(), window):
-            yield from self._commit_step(engine, pending)
+        start_time = self.time
+        if steps := engine.run_steps(self._read_clocks(), window):
+            yield from self._commit_steps(engine, steps)
         if self.engine is not engine:
             return
         self.request_forecast()
         if self.crash_point is CrashPoint.DURING_SEND:
             machine.drop_probability = 0.5
+        if is_slow := self.time - start_time > SLOW_COMMIT_FRACTION * engine.clock.step_period_s:
+            machine.receive_frames(self._read_clocks())
         machine.send_frames(self._read_clocks())
         if not self._crash_at(CrashPoint.DURING_SEND):
             engine.publish_step()
-            if pending and not engine.commit_error:
+            if is_slow:
+                engine.renew_inputs(self._read_clocks())
+            if steps and not engine.commit_error:
                 self.save_time = self.time
             self.request_forecast()
             self._crash_at(CrashPoint.AFTER_PUBLISH)
 
-    def _commit_step(self, engine: Engine, pending: PendingStep) -> Iterator[float]:
+    def _commit_steps(self, engine: Engine, steps: list[PendingStep]) -> Iterator[float]:
         previous = self.host.saved_state.checkpoint
-        digest = self.steps.check_update(self.get_model(), pending, previous, engine.incarnation)
+        digest = self.steps.check_updates(self.get_model(), steps, previous, engine.incarnation)
         saved_step = SavedStep(digest, self.time, self.host.get_local_time(self.time))
-        self.rollbacks.record_checkpoint(pending.checkpoint)
+        self.rollbacks.record_checkpoint(steps[-1].checkpoint)
         self.request_forecast()
+        start_time = self._read_clocks().monotonic
         if fault := self.host.find_fault(FaultKind.SLOW_DISK, self.time):
             yield min(fault.magnitude, fault.end - self.time)
         else:
@@ -185,17 +197,20 @@ class SimulatedSite:
             return
         fault = self.host.find_fault(FaultKind.FULL_DISK, self.time)
         if fault and self._generator.random() < fault.magnitude:
-            engine.abort_step("no space left on device")
+            engine.abort_steps("no space left on device")
             self.steps.check_resumed_state(self.get_model(), previous)
             return
-        self.host.save_checkpoint(pending.checkpoint)
-        self.steps.record_saved_step(pending, saved_step)
-        is_shed = pending.checkpoint.shed_count > (previous.shed_count if previous else 0)
-        self.shed_time = self.time if is_shed else self.shed_time
-        self.counts["shed_updates" if is_shed else "updates"] += 1
-        self.counts["gradients"] += len(pending.audit_record.gradients_applied)
+        self.host.save_checkpoint(steps[-1].checkpoint)
+        for pending in steps:
+            self.steps.record_saved_step(pending, saved_step)
+            is_shed = pending.checkpoint.shed_count > (previous.shed_count if previous else 0)
+            self.shed_time = self.time if is_shed else self.shed_time
+            self.counts["shed_updates" if is_shed else "updates"] += 1
+            self.counts["gradients"] += len(pending.audit_record.gradients_applied)
+            previous = pending.checkpoint
         if not self._crash_at(CrashPoint.AFTER_COMMIT):
-            engine.confirm_step(self._read_clocks())
+            now = self._read_clocks()
+            engine.confirm_steps(now, now.monotonic - start_time)
 
     def _crash_at(self, point: CrashPoint) -> bool:
         if self.crash_point is point:

@@ -3,9 +3,8 @@
 import random
 from collections.abc import Callable
 
-from splitcast.engine.engine import Engine
-from splitcast.protocol.messages import Frame, decode_frames
-from splitcast.protocol.outbox import SendWindow
+from splitcast.protocol.messages import Frame
+from splitcast.protocol.peer_protocol import PeerProtocol, SendWindow
 from splitcast.schema.instant import Instant
 from splitcast.simulation.corruption import FrameCorrupter
 from splitcast.simulation.link import SimulatedLink
@@ -13,7 +12,7 @@ from splitcast.simulation.network import SimulatedNetwork
 from splitcast.simulation.rollback_checks import RollbackChecker
 from splitcast.simulation.schedule import REPEAT_KINDS, FaultKind
 from splitcast.simulation.step_checks import StepChecker
-from splitcast.transport.edge import Connection
+from splitcast.transport.edge import Connection, Edge
 from splitcast.transport.link import Link
 from splitcast.transport.machine import PeerMachine
 
@@ -38,12 +37,12 @@ class SimulatedTransport:
         self._backlog: list[SimulatedLink] = []
         self._is_powered_off = False
 
-    def start_machine(self, engine: Engine) -> "ObservedMachine":
+    def start_machine(self, protocol: PeerProtocol) -> "ObservedMachine":
         for link in self._links:
             link.is_powered_off = False  # the rebooted kernel answers their segments with a reset
         self._links, self._is_powered_off = [], False
-        self.machine = ObservedMachine(engine, self)
-        self.machine.set_neighbors(engine.neighbors, self.read_clocks())
+        self.machine = ObservedMachine(protocol, self)
+        self.machine.set_neighbors(protocol.list_neighbor_ids(), self.read_clocks())
         return self.machine
 
     def stop_machine(self) -> None:
@@ -103,16 +102,17 @@ class SimulatedTransport:
 
 
 class ObservedMachine(PeerMachine):
-    """Corrupts and repeats frames as the faults say. TLS would not let a network do either."""
+    """Corrupts, drops and repeats frames as the faults say. TLS lets no network do that."""
 
-    def __init__(self, engine: Engine, transport: SimulatedTransport) -> None:
-        generator = random.Random(engine.incarnation)
-        super().__init__(engine, transport.dial_neighbor, generator, transport.read_clocks())
+    def __init__(self, protocol: PeerProtocol, transport: SimulatedTransport) -> None:
+        generator = random.Random(protocol.incarnation)
+        super().__init__(protocol, transport.dial_neighbor, generator, transport.read_clocks())
         self.drop_probability = 0.0  # per frame, when the process crashes between two sends
         self._transport = transport
+        self.on_change = self._discard_copies
         self._corrupter = FrameCorrupter(transport.host.generator)
         # Separate, so that removing the copies from a schedule changes no other random draw.
-        self._copy_generator = random.Random(engine.incarnation + 1)
+        self._copy_generator = random.Random(protocol.incarnation + 1)
         self._copies: list[tuple[float, str, Frame]] = []
 
     def receive_frames(self, now: Instant) -> SendWindow:
@@ -124,13 +124,12 @@ class ObservedMachine(PeerMachine):
         for copy_time, neighbor_id, frame in self._copies:
             if copy_time <= time:
                 arrival = self._transport.host.read_clocks(copy_time)
-                self._engine.receive_frame(neighbor_id, frame, arrival)
+                self.protocol.receive_frame(neighbor_id, frame, arrival)
         self._copies = [copy for copy in self._copies if copy[0] > time]
 
-    def _send_hello(self, attempt: Connection, neighbor_id: str, now: Instant) -> None:
-        # Like TLS, never deliver a frame in a later session.
-        self._copies = [copy for copy in self._copies if copy[1] != neighbor_id]
-        super()._send_hello(attempt, neighbor_id, now)
+    def _discard_copies(self, edge: Edge) -> None:
+        """Like TLS, never deliver a frame in a later session."""
+        self._copies = [copy for copy in self._copies if copy[1] != edge.neighbor_id]
 
     def _deliver_frame(self, connection: Connection, frame: Frame) -> bool:
         assert connection.edge and isinstance(connection.link, SimulatedLink)
@@ -144,14 +143,19 @@ class ObservedMachine(PeerMachine):
                 self._copies.append((connection.link.arrival_time + delay_s, neighbor_id, frame))
         return super()._deliver_frame(connection, frame)
 
-    def _write_frame(self, connection: Connection, frame: bytes, prefix: bytes = b"") -> None:
+    def _write_frame(self, connection: Connection, frame: Frame, prefix: bytes = b"") -> int:
         assert connection.edge
         host, time = self._transport.host, self._transport.network.time
         if self.drop_probability and self._generator.random() < self.drop_probability:
-            return
-        self._transport.steps.check_sent_frame(decode_frames(frame)[0][0])
+            return 0
+        self._transport.steps.check_sent_frame(frame)
+        loss = host.find_fault(FaultKind.LOST_FRAMES, time)
+        if loss and not prefix and self._generator.random() < loss.magnitude:
+            return 0
         for fault in host.list_active_faults(time):
             frame = self._corrupter.corrupt_frame(connection.edge.neighbor_id, frame, fault)
-        if host.find_fault(FaultKind.WRONG_SIZES, time):
-            frame = self._corrupter.resize_frame(frame)
-        super()._write_frame(connection, frame, prefix)
+        if not host.find_fault(FaultKind.WRONG_SIZES, time):
+            return super()._write_frame(connection, frame, prefix)
+        data = prefix + self._corrupter.resize_frame(connection.encoder.encode_frame(frame))
+        connection.link.send_plaintext(data)
+        return len(data)

@@ -3,6 +3,7 @@
 import math
 from dataclasses import dataclass, field
 
+from splitcast.protocol.codec import FrameDecoder, FrameEncoder
 from splitcast.protocol.messages import Hello, ProtocolError
 from splitcast.schema.status import ConnectionState
 from splitcast.transport.link import Link, LinkStatistics
@@ -15,6 +16,8 @@ class DuplicateIdentityError(ProtocolError):
 
 @dataclass(eq=False)
 class Connection:
+    """One TCP connection, from its dial or accept to its reset, with the bytes charged for it."""
+
     link: Link
     edge: "Edge | None"  # of an inbound connection: unknown until its certificate is verified
     state: State
@@ -26,7 +29,9 @@ class Connection:
     measured_bytes: int = 0
     charged_bytes: int = 0  # to the site's budget: `measured_bytes`, and estimates of new frames
     prepaid_bytes: int = 0  # to the handshakes' share of the budget
-    buffer: bytes = b""  # plaintext that does not form a complete record yet
+    buffer: bytes = b""  # received plaintext, until it holds the neighbor's Hello
+    encoder: FrameEncoder = field(init=False)  # from this site's Hello on
+    decoder: FrameDecoder = field(init=False)  # from the neighbor's Hello on
 
     def apply_event(self, event: Event) -> None:
         self.state = TRANSITIONS[self.state, event]
@@ -35,6 +40,8 @@ class Connection:
 
 @dataclass(eq=False)
 class Edge:
+    """One neighbor's open connection, when to dial it, and which of its processes is accepted."""
+
     neighbor_id: str
     dial_time: float
     connection: Connection | None = None  # the open one
@@ -43,7 +50,6 @@ class Edge:
     error: str | None = "no connection yet"
     has_timed_out: bool = False  # its last connection or attempt ended in silence
     bytes_sent: int = 0
-    frame_interval: int = 1  # that the neighbor asked for
     send_time: float = 0.0
     incarnation: int = 0  # of the neighbor's newest accepted process
     duplicate_incarnation: int = 0  # a second process with the neighbor's identity

@@ -2,8 +2,7 @@
 
 from ssl import SSLError
 
-from splitcast.engine.hello import EpochError
-from splitcast.protocol.messages import ProtocolError, VersionError
+from splitcast.protocol.messages import EpochError, ProtocolError, VersionError
 from splitcast.schema.status import ConnectionState
 from splitcast.transport.edge import DuplicateIdentityError
 

@@ -25,19 +25,28 @@ DELAYED_ACKNOWLEDGMENT_S = 0.04  # Linux
 SACK_BYTES = 12  # in the acknowledgment of a duplicate
 
 
-def estimate_retransmitted_bytes(statistics: LinkStatistics) -> int:
-    if not statistics.unacknowledged_bytes:
-        return 0
+def count_retransmissions(statistics: LinkStatistics, idle_s: float = 0.0) -> int:
+    """Return how often data that was sent `idle_s` ago may be repeated within LOOKAHEAD_S."""
     timeout_s = max(statistics.retransmission_timeout_s, MIN_RETRANSMISSION_TIMEOUT_S)
-    due_s = max(timeout_s - statistics.send_idle_s, 0.0)
+    due_s = max(timeout_s - idle_s, 0.0)
     count = int(timeout_s < LOOKAHEAD_S / 2)  # the tail loss probe precedes the first timeout
     while due_s <= LOOKAHEAD_S:
         count += 1
         timeout_s *= 2
         due_s += timeout_s
-    return min(count, RETRANSMISSION_COUNT) * (
-        statistics.unacknowledged_bytes + statistics.segment_overhead
-    )
+    return min(count, RETRANSMISSION_COUNT)
+
+
+def estimate_retransmitted_bytes(statistics: LinkStatistics) -> int:
+    if not statistics.unacknowledged_bytes:
+        return 0
+    count = count_retransmissions(statistics, statistics.send_idle_s)
+    return count * (statistics.unacknowledged_bytes + statistics.segment_overhead)
+
+
+def get_window_share(statistics: LinkStatistics) -> float:
+    """Return the window that a new byte takes. A long round trip leaves time for fewer copies."""
+    return max(count_retransmissions(statistics), 1) / RETRANSMISSION_COUNT
 
 
 def is_overdue(statistics: LinkStatistics, frame_period_s: float) -> bool:

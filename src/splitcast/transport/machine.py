@@ -18,22 +18,21 @@ from collections.abc import Callable, Collection
 
 from msgspec.structs import replace
 
-from splitcast.engine.engine import Engine
-from splitcast.engine.hello import accept_hello, create_hello
 from splitcast.protocol.budget import FRAME_OVERHEAD, SEGMENT_OVERHEAD, TokenBucket
-from splitcast.protocol.messages import (
-    HELLO_SIZE,
-    Frame,
-    ProtocolError,
-    decode_frames,
-    decode_hello,
-    encode_hello,
-)
-from splitcast.protocol.outbox import FULL_FRAME_COST, SendWindow
+from splitcast.protocol.codec import FrameDecoder, FrameEncoder, decode_hello, encode_hello
+from splitcast.protocol.messages import Frame, ProtocolError
+from splitcast.protocol.peer_protocol import PeerProtocol, SendWindow
+from splitcast.protocol.rates import FULL_FRAME_COST
 from splitcast.schema.instant import Instant
 from splitcast.transport.edge import Connection, DuplicateIdentityError, Edge
 from splitcast.transport.errors import classify_error
-from splitcast.transport.flow_control import get_acknowledgment_delay, is_overdue, update_window
+from splitcast.transport.flow_control import (
+    DELAYED_ACKNOWLEDGMENT_S,
+    get_acknowledgment_delay,
+    get_window_share,
+    is_overdue,
+    update_window,
+)
 from splitcast.transport.link import Link
 from splitcast.transport.states import SOCKET_MODES, Event, State
 
@@ -58,14 +57,21 @@ PROBE_PERIOD_S = 4.0  # between steps that send to silent edges, while that bloc
 
 
 class PeerMachine:
+    """Keeps one connection per edge, and passes frames between it and a `PeerProtocol`.
+
+    It charges the protocol's token bucket for every byte that the kernel reports, and sends a frame
+    only if the bucket and the window (`flow_control.py`) have room for it.
+    """
+
     def __init__(
         self,
-        engine: Engine,
+        protocol: PeerProtocol,
         dial_neighbor: Callable[[str], list[Link]],
         generator: random.Random,
         now: Instant,
     ) -> None:
         """`dial_neighbor` returns a link per host of the neighbor, or raises OSError."""
+        self.protocol = protocol
         self.edges: dict[str, Edge] = {}
         self.attempts: dict[Link, Connection] = {}  # the connections that are not open yet
         self.bytes_sent = 0
@@ -73,31 +79,23 @@ class PeerMachine:
         self.on_change: Callable[[Edge], None] = lambda edge: None  # it has opened or closed
         self._dial_neighbor = dial_neighbor
         self._generator = generator
+        self._bucket = protocol.bucket
+        self._handshake_bucket = TokenBucket(1, now.monotonic)
         self._window = 0.0
         self._step_time = self._measurement_time = self._probe_time = now.monotonic
-        self._engine = engine
-        self.set_engine(engine, now)
-
-    def set_engine(self, engine: Engine, now: Instant) -> None:
-        """Connections stay open unless the `Hello` that began them is outdated."""
-        outdated_ids = [
-            key
-            for key in self.edges
-            if key not in engine.neighbors
-            or create_hello(engine, key) != create_hello(self._engine, key)
-        ]
-        self.close_connections(outdated_ids, now)
-        self._engine, self._hello = engine, create_hello(engine)
-        self.edges = {key: edge for key, edge in self.edges.items() if key in engine.neighbors}
-        budget = HANDSHAKE_BUDGET_FRACTION * engine.options.budget_bytes_per_s
-        self._handshake_bucket = TokenBucket(budget, now.monotonic)
         self._send_time = math.inf  # of the step's frames that have not fit yet
 
     def set_neighbors(self, neighbor_ids: Collection[str], now: Instant) -> None:
-        """Keep the edges to `neighbor_ids`. Those without a connection are dialed again soon."""
+        """Keep the edges to `neighbor_ids`. Those without a connection are dialed again soon.
+
+        Call it after each change of the protocol's neighbors or budget.
+        """
+        budget = HANDSHAKE_BUDGET_FRACTION * self._bucket.budget_bytes_per_s
+        self._handshake_bucket.set_budget(budget)
         self.close_connections(self.edges.keys() - neighbor_ids, now)
-        for neighbor_id in self._engine.neighbors.keys() - neighbor_ids:
-            self._engine.discard_neighbor(neighbor_id, now)
+        for neighbor_id in self.protocol.list_neighbor_ids():
+            if neighbor_id not in neighbor_ids:
+                self.protocol.discard_neighbor(neighbor_id, now)
         edges = {}
         for neighbor_id in neighbor_ids:
             edge = edges[neighbor_id] = self.edges.get(neighbor_id) or Edge(neighbor_id, 0.0)
@@ -134,7 +132,7 @@ class PeerMachine:
         monotonic = now.monotonic
         if monotonic >= self._send_time:
             self.send_frames(now)
-        if not self.attempts and len(self._list_open_connections()) == len(self.edges):
+        if not (self.attempts or self._list_idle_edges()):
             return self._send_time
         for attempt in list(self.attempts.values()):
             if attempt.state is not State.CLOSED and monotonic >= attempt.deadline:
@@ -154,41 +152,53 @@ class PeerMachine:
         return min(timers)
 
     def receive_frames(self, now: Instant) -> SendWindow:
-        """Pass all received frames to the engine, and return what may be sent in this step."""
-        engine, step_period_s = self._engine, self._engine.parameters.step_period_s
+        """Pass all received frames to the protocol, and return what may be sent in this step."""
         self._step_time, self._send_time = now.monotonic, math.inf
         for connection in self._list_open_connections():
             self._read_frames(connection, now)
-        self._update_window(now)
-        writable_ids: list[str] = []
-        throttled_ids: list[str] = []
-        for neighbor_id, edge in self.edges.items():
-            is_recent = now.monotonic - edge.duplicate_time < 5 * SLOW_DIAL_DELAY_S
-            engine.neighbors[neighbor_id].has_duplicate = is_recent
-            # One frame in flight per edge bounds what TCP retransmits, or delivers after a heal.
-            if edge.connection and not edge.connection.statistics.unacknowledged_bytes:
-                step_count = max(round((now.monotonic - edge.send_time) / step_period_s), 1)
-                is_due = step_count >= edge.frame_interval
-                (writable_ids if is_due else throttled_ids).append(neighbor_id)
-        if self._window < len(writable_ids) * FULL_FRAME_COST:
-            writable_ids = self._omit_silent_edges(writable_ids, now)
+        connections = self._update_window(now)
+        edges, oldest_time = self.edges.items(), now.monotonic - 5 * SLOW_DIAL_DELAY_S
+        self.protocol.report_duplicates([x for x, y in edges if y.duplicate_time > oldest_time])
+        # One frame in flight per edge bounds what TCP retransmits, or delivers after a heal.
+        writable_ids = [
+            key
+            for key, edge in edges
+            if edge.connection and not edge.connection.statistics.unacknowledged_bytes
+        ]
+        if self._window >= len(writable_ids) * FULL_FRAME_COST:
+            return SendWindow(writable_ids, math.inf)
         # The window reopens with each round trip, but a frame that never fits would block the rest.
-        round_count = step_period_s // get_acknowledgment_delay(self._list_open_connections())
-        byte_limit = self._window * (max(round_count, 1) if self._window >= FULL_FRAME_COST else 1)
-        return SendWindow(writable_ids, byte_limit, throttled_ids, capacity=byte_limit)
+        byte_limit = self._window
+        if byte_limit >= FULL_FRAME_COST:
+            delay_s = get_acknowledgment_delay(connections)
+            byte_limit *= math.ceil(self.protocol.step_period_s / delay_s)
+            byte_limit /= max(get_window_share(item.statistics) for item in connections)
+        return SendWindow(self._omit_silent_edges(writable_ids, now), byte_limit)
 
     def send_frames(self, now: Instant) -> None:
         """Send those of the step's frames that fit the window and the bucket."""
-        engine = self._engine
-        delay_s = get_acknowledgment_delay(self._list_open_connections())
-        if self._send_time < math.inf or now.monotonic - self._measurement_time > delay_s:
+        costs, bucket = self.protocol.unsent_costs, self._bucket
+        is_stale = now.monotonic - self._measurement_time > DELAYED_ACKNOWLEDGMENT_S
+        if costs and (self._send_time < math.inf or is_stale):
             self._measure_connections(now)
-        byte_limit = min(self._window, engine.bucket.get_tokens(now.monotonic))
-        self._write_frames(engine.take_frames(now, byte_limit), now)
+        token_count, neighbor_ids = bucket.get_tokens(now.monotonic), []
+        is_ample = self._window >= sum(costs.values())
+        for neighbor_id, cost in costs.items():
+            window_cost = 0.0
+            if (edge := self.edges.get(neighbor_id)) and edge.connection:
+                share = 1.0 if is_ample else get_window_share(edge.connection.statistics)
+                window_cost = share * (cost - SEGMENT_OVERHEAD)  # an acknowledgment has no copies
+            if cost > token_count or window_cost > self._window:
+                break
+            token_count -= cost
+            self._window -= window_cost
+            neighbor_ids.append(neighbor_id)
+        self._write_frames(self.protocol.take_frames(neighbor_ids, now), now)
         self._send_time = math.inf
-        if unsent_bytes := engine.count_unsent_bytes():
-            token_count = min(unsent_bytes, engine.bucket.unacknowledged_limit)
-            refill_time = engine.bucket.get_refill_time(now.monotonic, token_count)
+        if costs := self.protocol.unsent_costs:
+            token_count = min(sum(costs.values()), bucket.unacknowledged_limit)
+            delay_s = get_acknowledgment_delay(self._list_open_connections())
+            refill_time = bucket.get_refill_time(now.monotonic, token_count)
             self._send_time = max(now.monotonic + delay_s, refill_time)
 
     # Attempts
@@ -196,8 +206,8 @@ class PeerMachine:
     def _dials_first(self, edge: Edge) -> bool:
         """A replica does, since its neighbors may not know its address."""
         return (
-            self._engine.site_id < edge.neighbor_id
-            or self._hello.epoch > 0
+            self.protocol.site_id < edge.neighbor_id
+            or self.protocol.epoch > 0
             or edge.neighbor_id in self.first_dial_ids
         )
 
@@ -206,7 +216,7 @@ class PeerMachine:
         return [edge for edge in self.edges.values() if not (edge.connection or edge in busy_edges)]
 
     def _get_budget_time(self, monotonic: float) -> float:
-        buckets = (self._handshake_bucket, self._engine.bucket)
+        buckets = (self._handshake_bucket, self._bucket)
         return max(bucket.get_refill_time(monotonic) for bucket in buckets)
 
     def _dial_edge(self, edge: Edge, now: Instant) -> None:
@@ -232,23 +242,21 @@ class PeerMachine:
         connection.deadline = now.monotonic + self._get_timeout(connection)
 
     def _get_timeout(self, connection: Connection) -> float:
-        timeout_s, frame_interval = HANDSHAKE_TIMEOUT_S, self._hello.frame_interval
+        protocol = self.protocol
+        timeout_s, frame_period_s = HANDSHAKE_TIMEOUT_S, protocol.get_frame_period()
         if connection.state >= State.OPEN:
             assert connection.edge
-            steps_s = SILENCE_TIMEOUT_STEPS * self._engine.parameters.step_period_s
-            timeout_s = max(SILENCE_TIMEOUT_S, steps_s)
-            frame_interval = max(frame_interval, connection.edge.frame_interval)
+            timeout_s = max(SILENCE_TIMEOUT_S, SILENCE_TIMEOUT_STEPS * protocol.step_period_s)
+            frame_period_s = protocol.get_frame_period(connection.edge.neighbor_id)
         round_trips_s = TIMEOUT_ROUND_TRIPS * connection.statistics.round_trip_s
-        return max(timeout_s * frame_interval, round_trips_s)
+        return max(timeout_s * frame_period_s / protocol.step_period_s, round_trips_s)
 
     def _admit_attempt(self, attempt: Connection, now: Instant) -> None:
         """Start TLS if both buckets and the window allow its first flight."""
         if self._get_budget_time(now.monotonic) > now.monotonic:
             return
         self._measure_connections(now)
-        has_room = self._window >= min(
-            TLS_HANDSHAKE_COST, self._engine.bucket.unacknowledged_limit / 2
-        )
+        has_room = self._window >= min(TLS_HANDSHAKE_COST, self._bucket.unacknowledged_limit / 2)
         if has_room and self._get_budget_time(now.monotonic) <= now.monotonic:
             self._advance_attempt(attempt, now)
         else:
@@ -261,7 +269,7 @@ class PeerMachine:
                 link.raise_pending_error()  # in later states, the bytes before a reset name a cause
             if attempt.state < State.QUEUED:
                 attempt.apply_event(Event.READY)
-                if edge and edge.has_timed_out and self._engine.recovery.is_complete:
+                if edge and edge.has_timed_out and self.protocol.is_recovered():
                     delay_s = self._generator.uniform(0, MAX_OUTAGE_DELAY_S)
                     attempt.admission_time = now.monotonic + delay_s
             elif attempt.state is State.QUEUED:
@@ -283,32 +291,31 @@ class PeerMachine:
             raise ConnectionAbortedError(f"{neighbor_id} is not a neighbor")
         attempt.edge = edge
         attempt.apply_event(Event.AUTHENTICATED)
-        hello = replace(
-            create_hello(self._engine, neighbor_id),
-            refused_incarnation=edge.get_refused_incarnation(),
-        )
-        frame = self._engine.open_edge(neighbor_id, now)
+        attempt.encoder = FrameEncoder(self.protocol.step_period_s)
+        hello, frame = self.protocol.create_hello(neighbor_id, now)
+        hello = replace(hello, refused_incarnation=edge.get_refused_incarnation())
         self._write_frame(attempt, frame, prefix=encode_hello(hello))
 
     def _receive_hello(self, attempt: Connection, now: Instant) -> None:
         edge = attempt.edge
         assert edge
-        attempt.buffer += attempt.link.receive_plaintext()
-        if (hello := decode_hello(attempt.buffer)) is None:
+        hello, attempt.buffer = decode_hello(attempt.buffer + attempt.link.receive_plaintext())
+        if hello is None:
             return
-        if hello.refused_incarnation == self._engine.incarnation:
+        if hello.refused_incarnation == self.protocol.incarnation:
             raise DuplicateIdentityError(
                 "the neighbor is connected to another process with this site's identity"
             )
-        is_elected = hello.epoch > self._engine.neighbors[edge.neighbor_id].record.epoch
+        is_elected = self.protocol.is_newly_elected(edge.neighbor_id, hello)
         if edge.connection and hello.incarnation != edge.incarnation and not is_elected:
             self._read_frames(edge.connection, now)
             self._close_if_reset(edge, now)
-            edge.defer_incarnation(hello.incarnation, self._get_frame_period(), now.monotonic)
-        accept_hello(self._engine, edge.neighbor_id, hello)
+            frame_period_s = self.protocol.get_frame_period(edge.neighbor_id)
+            edge.defer_incarnation(hello.incarnation, frame_period_s, now.monotonic)
+        self.protocol.accept_hello(edge.neighbor_id, hello)
         rivals = [item for item in self.attempts.values() if item.edge is edge]
         rivals.remove(attempt)
-        if attempt.is_inbound and self._engine.site_id < edge.neighbor_id:
+        if attempt.is_inbound and self.protocol.site_id < edge.neighbor_id:
             # The neighbor keeps the last connection to open, so this end decides for both.
             has_lost = edge.open_time > attempt.creation_time and edge.connection
             if (has_lost and hello.incarnation == edge.incarnation) or any(
@@ -322,17 +329,20 @@ class PeerMachine:
             self._drain_connection(edge.connection, error, now)
         self._remove_attempt(attempt)
         attempt.apply_event(Event.HELLO_ACCEPTED)
-        attempt.buffer = attempt.buffer[HELLO_SIZE:]
+        attempt.encoder.accept_hello(hello)
+        attempt.decoder = FrameDecoder(self.protocol.step_period_s, hello)
+        self.protocol.open_edge(edge.neighbor_id)
         edge.connection, edge.state, edge.error = attempt, "connected", None
-        edge.open_time, edge.frame_interval = now.monotonic, hello.frame_interval
+        edge.open_time = now.monotonic
         for rival in rivals:
             if not rival.is_inbound:
                 self._close_connection(rival, error, now)
         self.on_change(edge)
-        attempt.link.limit_retransmission(self._get_timeout(attempt))
         self._restart_deadline(attempt, now)
-        self._read_frames(attempt, now)
-        self._write_frames(self._engine.answer_neighbor(edge.neighbor_id, now), now)
+        self._read_frames(attempt, now)  # the first one has the rates, on which timeouts depend
+        if edge.connection:
+            attempt.link.limit_retransmission(self._get_timeout(attempt))
+        self._write_frames(self.protocol.answer_neighbor(edge.neighbor_id, now), now)
 
     def _prepay_bytes(self, attempt: Connection, byte_count: int) -> None:
         attempt.prepaid_bytes += byte_count
@@ -347,9 +357,6 @@ class PeerMachine:
     def _list_open_connections(self) -> list[Connection]:
         return [edge.connection for edge in self.edges.values() if edge.connection]
 
-    def _get_frame_period(self) -> float:
-        return self._hello.frame_interval * self._engine.parameters.step_period_s
-
     def _close_if_reset(self, edge: Edge, now: Instant) -> None:
         """Call it after `_read_frames`, which reports no error that follows the frames."""
         if connection := edge.connection:
@@ -360,7 +367,7 @@ class PeerMachine:
 
     def _omit_silent_edges(self, neighbor_ids: list[str], now: Instant) -> list[str]:
         """A frame to a dead edge holds the window. Once one does, silent edges wait (P8)."""
-        frame_period_s = self._get_frame_period()
+        frame_period_s = self.protocol.get_frame_period()
         silent = {
             key: edge.connection.statistics
             for key, edge in self.edges.items()
@@ -373,10 +380,11 @@ class PeerMachine:
         return neighbor_ids
 
     def _read_frames(self, connection: Connection, now: Instant) -> None:
-        assert connection.edge
         try:
-            data = connection.buffer + connection.link.receive_plaintext()
-            frames, connection.buffer = decode_frames(data)
+            data = connection.link.receive_plaintext()
+            if connection.buffer:
+                data, connection.buffer = connection.buffer + data, b""
+            frames = connection.decoder.decode_frames(data) if data else []
         except (OSError, ProtocolError) as error:
             self._close_connection(connection, error, now)
             return
@@ -393,22 +401,28 @@ class PeerMachine:
     def _deliver_frame(self, connection: Connection, frame: Frame) -> bool:
         assert connection.edge
         arrival = connection.statistics.arrival
-        return self._engine.receive_frame(connection.edge.neighbor_id, frame, arrival)
+        return self.protocol.receive_frame(connection.edge.neighbor_id, frame, arrival)
 
-    def _write_frames(self, frames: dict[str, bytes], now: Instant) -> None:
-        """The engine has charged an estimate for each frame, which a measurement corrects."""
+    def _write_frames(self, frames: dict[str, Frame], now: Instant) -> None:
+        """Charge an estimate for each frame, which the next measurement corrects."""
+        self._bucket.get_tokens(now.monotonic)  # a slow commit must not refill after the charge
         for neighbor_id, frame in frames.items():
             edge = self.edges.get(neighbor_id)
             if edge and (connection := edge.connection):
                 edge.send_time = self._step_time
-                connection.charged_bytes += len(frame) + FRAME_OVERHEAD
                 try:
-                    self._write_frame(connection, frame)
+                    byte_count = self._write_frame(connection, frame) + FRAME_OVERHEAD
                 except OSError as error:
                     self._drain_connection(connection, error, now)
+                else:
+                    connection.charged_bytes += byte_count
+                    self._bucket.charge_bytes(byte_count)
 
-    def _write_frame(self, connection: Connection, frame: bytes, prefix: bytes = b"") -> None:
-        connection.link.send_plaintext(prefix + frame)
+    def _write_frame(self, connection: Connection, frame: Frame, prefix: bytes = b"") -> int:
+        """Return the size of the plaintext."""
+        data = prefix + connection.encoder.encode_frame(frame)
+        connection.link.send_plaintext(data)
+        return len(data)
 
     def _drain_connection(self, connection: Connection, error: Exception, now: Instant) -> None:
         """The last frames of a crashed neighbor may be the only record of its steps (P5)."""
@@ -422,14 +436,18 @@ class PeerMachine:
             self._measure_connection(connection, now)
         self._update_window(now)
 
-    def _update_window(self, now: Instant) -> None:
+    def _update_window(self, now: Instant) -> list[Connection]:
+        """Return the open connections."""
         attempts = self.attempts.values()
         for attempt in attempts:
             self._measure_connection(attempt, now)
-        frame_period_s = self._get_frame_period()
-        connections = self._list_open_connections()
-        self._window = update_window(self._engine.bucket, connections, attempts, frame_period_s)
+        connections, frame_period_s = (
+            self._list_open_connections(),
+            self.protocol.get_frame_period(),
+        )
+        self._window = update_window(self._bucket, connections, attempts, frame_period_s)
         self._measurement_time = now.monotonic
+        return connections
 
     def _measure_connection(self, connection: Connection, now: Instant, extra: int = 0) -> None:
         """Charge the bytes that have left, and `extra` bytes that are about to."""
@@ -443,8 +461,8 @@ class PeerMachine:
             wire_bytes = min(wire_bytes, max(limit, connection.measured_bytes))
         else:
             connection.edge.bytes_sent += wire_bytes - connection.measured_bytes
-        self._engine.bucket.get_tokens(now.monotonic)  # an earlier refill must not cover them
-        self._engine.bucket.charge_bytes(wire_bytes - connection.charged_bytes)
+        self._bucket.get_tokens(now.monotonic)  # an earlier refill must not cover them
+        self._bucket.charge_bytes(wire_bytes - connection.charged_bytes)
         self.bytes_sent += wire_bytes - connection.measured_bytes
         connection.charged_bytes = connection.measured_bytes = wire_bytes
 
@@ -467,7 +485,7 @@ class PeerMachine:
     def _record_failure(self, edge: Edge, error: Exception, now: Instant) -> None:
         edge.state, edge.error = classify_error(error), str(error)
         edge.has_timed_out = isinstance(error, TimeoutError)
-        is_urgent = self._dials_first(edge) or not self._engine.recovery.is_complete
+        is_urgent = self._dials_first(edge) or not self.protocol.is_recovered()
         is_refused = isinstance(error, ProtocolError) or edge.state == "certificate_rejected"
         is_fast = is_urgent and not is_refused
         delay_s = DIAL_DELAY_S if is_fast else SLOW_DIAL_DELAY_S

@@ -10,8 +10,7 @@ import ssl
 import time
 from typing import cast
 
-from splitcast.engine.engine import Engine
-from splitcast.protocol.outbox import SendWindow
+from splitcast.protocol.peer_protocol import PeerProtocol, SendWindow
 from splitcast.region.manifest import SiteEntry
 from splitcast.settings.site_configuration import SiteConfiguration, SiteSettings
 from splitcast.system.clocks import read_instant, read_monotonic
@@ -47,13 +46,14 @@ def _log_change(edge: Edge) -> None:
 
 
 class PeerNetwork:
+    """Owns the listener, the selector and the TLS identity, and dials for a `PeerMachine`."""
+
     def __init__(
-        self, engine: Engine, listener: socket.socket, configuration: SiteConfiguration
+        self, protocol: PeerProtocol, listener: socket.socket, configuration: SiteConfiguration
     ) -> None:
         self.identity = TlsIdentity(configuration.identity_path, configuration.peers)
-        self.machine = PeerMachine(engine, self._dial_neighbor, random.Random(), read_instant())
+        self.machine = PeerMachine(protocol, self._dial_neighbor, random.Random(), read_instant())
         self.machine.on_change = self._handle_change
-        self._engine = engine
         self._listener = listener
         self._peers: dict[str, SiteEntry] = {}
         self._dialers: dict[str, Dialer] = {}
@@ -74,11 +74,6 @@ class PeerNetwork:
         """Apply changed peers and certificates. Unchanged edges keep their connections."""
         self._update_peers(configuration)  # a revocation applies even if the next line fails
         self.identity = TlsIdentity(configuration.identity_path, configuration.peers)
-
-    def replace_engine(self, engine: Engine, configuration: SiteConfiguration) -> None:
-        self._engine = engine
-        self.machine.set_engine(engine, read_instant())
-        self._update_peers(configuration)
 
     def poll_connections(self, deadline: float) -> None:
         """Return after one event, or at monotonic `deadline` at the latest."""
@@ -107,8 +102,9 @@ class PeerNetwork:
         """A connection ends only with the approval of the certificate that it has presented."""
         site_id, now = configuration.site_id, read_instant()
         site = configuration.manifest.sites[site_id]
+        neighbor_ids = self.machine.protocol.list_neighbor_ids()
         self._peers = peers = {
-            key: peer for key, peer in configuration.peers.items() if key in self._engine.neighbors
+            key: peer for key, peer in configuration.peers.items() if key in neighbor_ids
         }
         self.identity.pin_certificates(configuration.peers)
         revoked_ids = [

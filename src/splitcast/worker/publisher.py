@@ -45,7 +45,7 @@ class RecordPublisher:
             contents = self._encoder.encode_contents(publisher.get_fallback_forecast(), forecast)
             expiry_time = publisher.get_expiry_time()
             edges = [(edge.state, edge.error) for edge in network.edges.values()]
-            revisions = [neighbor.manifest_revision for neighbor in engine.neighbors.values()]
+            revisions = [neighbor.terms for neighbor in engine.neighbors.values()]
             # With the strict fallback, a neighbor's freshness need not change the contents.
             messages = publisher.snapshot.live_messages if publisher.snapshot else []
             omissions = [message is None for message in messages]

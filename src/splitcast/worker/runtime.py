@@ -1,4 +1,4 @@
-"""Connects the engine to the stores and the network, and replaces it when its settings change."""
+"""Connects the engine to the stores and the network, and applies changed settings to them."""
 
 import dataclasses
 import logging
@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from splitcast.archive.recorder import ForecastRecorder
 from splitcast.engine.checkpoint import PendingStep, SavedState
-from splitcast.engine.engine import Engine, EngineOptions
+from splitcast.engine.engine import SLOW_COMMIT_FRACTION, Engine, EngineOptions
 from splitcast.engine.model_settings import parse_model_settings
 from splitcast.engine.replay_origin import Origin
 from splitcast.engine.report import build_status
@@ -34,20 +34,6 @@ from splitcast.worker.history_loader import HistoryLoader, create_history_loader
 MIN_RECORDING_WINDOW_S = 3.0
 
 logger = logging.getLogger(__name__)
-
-
-def _get_engine_settings(configuration: SiteConfiguration) -> tuple[object, ...]:
-    """Return the parts of `configuration` whose change requires a new engine."""
-    manifest, settings = configuration.manifest, configuration.settings
-    return (
-        manifest.revision,  # neighbors learn it from the Hello
-        manifest.parameters,
-        manifest.links,
-        manifest.sites[configuration.site_id].neighbors,
-        {site_id: site.detectors for site_id, site in manifest.sites.items()},
-        settings.peer_budget_bytes_per_s,
-        settings.model,
-    )
 
 
 def _get_history_settings(manifest: Manifest, site_id: str) -> tuple[object, ...]:
@@ -90,7 +76,7 @@ class SiteRuntime:
         self._state_directory = configuration.state_directory
         self._history_thread = ThreadPoolExecutor(1, "history")
         self._next_loader: tuple[tuple[object, ...], Future[HistoryLoader]] | None = None
-        # A replaced history is served until the new engine has published a step.
+        # A replaced history is served until the engine has published a step with the new one.
         self._serving_loader = self.loader = create_history_loader(configuration, self._readings)
         self._cleaned_loader: HistoryLoader | None = None
         self.detector_flags: dict[str, list[str]] = {}  # of a recently served forecast
@@ -102,8 +88,7 @@ class SiteRuntime:
             )
             configuration = dataclasses.replace(configuration, settings=settings)
         self.engine = self._create_engine(configuration, epoch=0)
-        self._engine_settings = _get_engine_settings(configuration)
-        network = PeerNetwork(self.engine, listener, configuration) if listener else None
+        network = PeerNetwork(self.engine.exchange, listener, configuration) if listener else None
         self.network = network
         # Handshakes advance during the load, so that it overlaps the recovery's listening time.
         self.loader.load_first_blocks(
@@ -119,9 +104,8 @@ class SiteRuntime:
         """Continue from the last step in `steps`, with a new incarnation and an empty bucket."""
         self._checkpoints, self._serving_loader = steps, self.loader
         self.engine = self._create_engine(configuration, epoch)
-        self._engine_settings = _get_engine_settings(configuration)
         listener = open_listener(configuration.settings)
-        self.network = PeerNetwork(self.engine, listener, configuration)
+        self.network = PeerNetwork(self.engine.exchange, listener, configuration)
 
     def stop_training(self) -> None:
         network, self.network = self.network, None
@@ -144,27 +128,24 @@ class SiteRuntime:
         return self._next_loader[1]
 
     def reconfigure(self, configuration: SiteConfiguration) -> None:
-        previous, manifest = self.engine, configuration.manifest
-        options = _build_engine_options(configuration, previous.options.epoch)
+        """The engine and its connections stay, unless the batches get other samples."""
+        engine, manifest, loader = self.engine, configuration.manifest, self.loader
+        options = _build_engine_options(configuration, engine.options.epoch)
         self.recorder.configuration = configuration
-        for publisher in (previous.publisher, previous.serving_publisher):
-            publisher.set_strict_fallback(options.strict_fallback, read_instant())
-        if _get_engine_settings(configuration) == self._engine_settings:
-            return
-        loader = self.loader
         if future := self.prepare_history(configuration):
             self._next_loader = None
             loader = future.result()
             loader.load_changes()
             load_annotations(loader.history, configuration)
-        engine = previous.create_successor(manifest, loader.history, options, read_instant())
-        if self.network:
-            self.network.replace_engine(engine, configuration)
-        self.engine, self.loader = engine, loader
+        edge_digest = engine.exchange.get_edge_digest()
+        engine.reconfigure(manifest, loader.history, options, read_instant())
+        self.loader = loader
         if engine.publisher.snapshot:
             self._serving_loader = loader
-        self._engine_settings = _get_engine_settings(configuration)
-        logger.info("engine started", extra={"saved_step": engine.checkpoint.step})
+        if network := self.network:
+            if edge_digest != engine.exchange.get_edge_digest():
+                network.machine.close_connections(list(network.edges), read_instant())
+            network.reconfigure(configuration)
 
     def load_readings(self) -> None:
         for loader in {self._serving_loader, self.loader}:
@@ -189,15 +170,15 @@ class SiteRuntime:
         engine, network = self.engine, self.network
         assert network is not None
         window = network.receive_frames()
-        pending = engine.run_step(read_instant(), window)
-        if pending:
-            start_wait_s = read_cpu_wait_s()
-            self._commit_step(pending)
-            if start_wait_s:  # either read can fail, for example without a free descriptor
-                self.commit_cpu_wait_s += max(read_cpu_wait_s() - start_wait_s, 0.0)
+        steps = engine.run_steps(read_instant(), window)
+        is_slow = bool(steps) and self._commit_steps(steps) > SLOW_COMMIT_FRACTION
+        if is_slow:
+            network.receive_frames()
         network.send_frames()
         was_serving = engine.serving_publisher.snapshot is not None
         engine.publish_step()
+        if is_slow:
+            engine.renew_inputs(read_instant())
         if engine.publisher.snapshot:
             self._serving_loader = self.loader
             if not was_serving:
@@ -254,23 +235,30 @@ class SiteRuntime:
         logger.info("engine started", extra={"saved_step": engine.checkpoint.step})
         return engine
 
-    def _commit_step(self, pending: PendingStep) -> None:
-        was_failing = self.engine.commit_error is not None
-        is_first = not self.engine.recovery.has_saved_step
+    def _commit_steps(self, steps: list[PendingStep]) -> float:
+        """Save `steps` with one flush. Return the step periods that were spent waiting for it."""
+        engine, start_time, start_wait_s = self.engine, read_monotonic(), read_cpu_wait_s()
+        was_failing, is_first = engine.commit_error is not None, not engine.recovery.has_saved_step
         try:
-            self._checkpoints.save([pending])
+            self._checkpoints.save(steps)
         except TrainingEndedError:
-            self.engine.abort_step("another replica is the trainer")
+            engine.abort_steps("another replica is the trainer")
             raise
         except StorageError as error:
-            self.engine.abort_step(str(error))
+            engine.abort_steps(str(error))
             if is_first:
                 release_space(self._state_directory)
             if not was_failing:
                 logger.error("training suspended", extra={"cause": str(error)})
-            return
-        self.engine.confirm_step(read_instant())
+            return 0.0
+        # Either read can fail, for example without a free descriptor.
+        cpu_wait_s = max(read_cpu_wait_s() - start_wait_s, 0.0) if start_wait_s else 0.0
+        self.commit_cpu_wait_s += cpu_wait_s
+        now = read_instant()
+        disk_wait_s = max(now.monotonic - start_time - cpu_wait_s, 0.0)
+        engine.confirm_steps(now, disk_wait_s)
         if is_first:
-            reserve_space(self._state_directory, pending.checkpoint)
+            reserve_space(self._state_directory, engine.checkpoint)
         if was_failing:
-            logger.info("training resumed", extra={"step": pending.checkpoint.step})
+            logger.info("training resumed", extra={"step": engine.checkpoint.step})
+        return disk_wait_s / engine.clock.step_period_s

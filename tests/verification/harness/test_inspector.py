@@ -6,15 +6,22 @@ from contextlib import suppress
 
 import pytest
 
+from splitcast.protocol.codec import FrameEncoder, encode_hello
+from splitcast.protocol.messages import Hello, Message
 from splitcast.region.certificates import generate_peer_identity
+from tests.support.frames import GRADIENT, LIVE, RENEWAL, TRAINING, create_frame, create_message
 from verification.harness.inspector import ACK, SYN, PacketInspector
 from verification.harness.markers import MARKER_FLOWS
 from verification.harness.network import FIRST_SITE_ADDRESS
 from verification.harness.tls_stream import KeyLog
-from verification.harness.wire_format import HELLO_SIZE, WIRE_VERSION, get_frame_size
 from verification.region import Region, Site
 
-FRAME = bytes([WIRE_VERSION, 15]).ljust(get_frame_size(15), b"\0")
+
+def encode_frame(*messages: Message) -> bytes:
+    return FrameEncoder(0.5).encode_frame(create_frame(messages=messages))
+
+
+FRAME = encode_frame(*(create_message(kind, 0) for kind in (LIVE, TRAINING, GRADIENT, GRADIENT)))
 
 
 class Endpoint:
@@ -62,7 +69,7 @@ def session(tmp_path) -> tuple[PacketInspector, Endpoint, Endpoint]:
             receiver.incoming.write(data)
             packets.append(sender.build_packet(data))
     for sender in (client, server):
-        packets += sender.encrypt_plaintext(bytes(HELLO_SIZE))
+        packets += sender.encrypt_plaintext(encode_hello(Hello(0)))
     assert list_violations(inspector, packets) == []
     return inspector, client, server
 
@@ -95,6 +102,13 @@ def test_one_extra_byte_is_a_violation(session):
     assert list_violations(inspector, client.encrypt_plaintext(FRAME + b"x")) == [
         f"a: plaintext has {len(FRAME) + 1} bytes, expected {len(FRAME)}"
     ]
+
+
+def test_renewal_must_name_the_last_live_embedding_of_its_connection(session):
+    inspector, client, server = session
+    renewal = encode_frame(Message(RENEWAL, 0, 0, 0, b"", embedding_id=0))
+    packets = client.encrypt_plaintext(FRAME + renewal) + server.encrypt_plaintext(renewal)
+    assert list_violations(inspector, packets) == ["b: renewal of 0x0, which was not sent last"]
 
 
 def test_unencrypted_bytes_are_a_violation(session):

@@ -14,7 +14,8 @@ from typing import NamedTuple
 from splitcast.engine.checkpoint import SavedState
 from splitcast.engine.engine import Engine, EngineOptions
 from splitcast.history.history import History
-from splitcast.protocol.messages import Frame, decode_frames
+from splitcast.protocol.codec import FrameDecoder, FrameEncoder
+from splitcast.protocol.messages import Frame, Hello
 from splitcast.region.manifest import Manifest
 from splitcast.schema.instant import Instant
 from splitcast.schema.readings import ReadingBlock
@@ -50,7 +51,11 @@ class SimulatedWorker:
         self.engine = Engine(manifest, site_id, history, options, SavedState(), 1, _read_clocks(0))
         assert isinstance(self.engine.model, CountedModel)
         self._calls = self.engine.model.calls
-        self._charged_s = 0.0
+        self._charged_s, period_s = 0.0, manifest.parameters.step_period_s
+        self._codecs = {
+            key: (FrameEncoder(period_s), FrameDecoder(period_s, Hello(0, 1, 1)))
+            for key in self.engine.neighbors
+        }
         self.inbox: list[tuple[str, Frame, Instant]] = []
         self._neighbor_time_s = self._served_time = self._expiry_time = self._used_count = 0.0
 
@@ -61,16 +66,18 @@ class SimulatedWorker:
                 yield step_time
             yield self._charge_calls("receive")
             for neighbor_id, frame, arrival in self.inbox:
-                engine.receive_frame(neighbor_id, frame, arrival)
+                engine.exchange.receive_frame(neighbor_id, frame, arrival)
             self.inbox.clear()
-            if engine.run_step(_read_clocks(simulator.time)):
+            if engine.run_steps(_read_clocks(simulator.time)):
                 yield self._charge_calls("step", "commit")
                 yield simulator.time + DISK_WAIT_S
-                engine.confirm_step(_read_clocks(simulator.time))
-            yield self._charge_calls("send") if engine.count_unsent_bytes() else Work(0.0)
+                engine.confirm_steps(_read_clocks(simulator.time))
+            yield self._charge_calls("send") if engine.exchange.unsent_costs else Work(0.0)
             now = _read_clocks(simulator.time)
-            for neighbor_id, data in engine.take_frames(now).items():
-                frame = decode_frames(data)[0][0]
+            frames = engine.exchange.take_frames(list(engine.exchange.unsent_costs), now)
+            for neighbor_id, sent in frames.items():
+                encoder, decoder = self._codecs[neighbor_id]
+                [frame] = decoder.decode_frames(encoder.encode_frame(sent))
                 simulator.workers[neighbor_id].inbox.append((engine.site_id, frame, now))
             engine.publish_step()
             if forecast := engine.publisher.get_forecast(now.monotonic, now.wall):

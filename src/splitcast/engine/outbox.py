@@ -1,0 +1,297 @@
+"""Chooses what each edge carries in a step. Nothing is queued, so a partition leaves no backlog.
+
+An edge gets a frame at its rate (`protocol/rates.py`). The frame has the live embedding if the
+connection has not carried it yet, and otherwise a renewal. Training traffic gets the bytes that
+remain. If bytes are short, the edge that has waited longest goes first.
+
+An edge at the full rate carries an embedding and a gradient in every step. Any other edge of a
+live site **shares** its batches: it carries each batch's embedding once, a set ahead of its first
+use, and one gradient for it. Each edge has its own offset, which spreads these over the steps.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Callable, Collection
+from operator import attrgetter, itemgetter
+
+from splitcast.engine.stash import Stash, StashEntry
+from splitcast.engine.trainer import TrainingStep
+from splitcast.protocol.batch_schedule import (
+    CYCLE_LENGTH,
+    LIVE_CYCLE_COUNT,
+    SET_LENGTH,
+    get_batch_number,
+)
+from splitcast.protocol.codec import (
+    GRADIENT,
+    LIVE,
+    MESSAGE_HEADER_SIZES,
+    MESSAGE_SIZES,
+    RENEWAL,
+    TRAINING,
+)
+from splitcast.protocol.messages import (
+    BATCH_SIZE,
+    GRADIENT_ROW_SIZE,
+    MAX_LEAD,
+    MAX_STALENESS,
+    PIPELINE_DEPTH,
+    ROW_SIZE,
+    EdgeRates,
+    EdgeTerms,
+    Message,
+    compute_embedding_id,
+)
+from splitcast.protocol.rates import EMPTY_FRAME_COST
+from splitcast.schema.region_parameters import RegionParameters
+
+SATURATION_STEP_COUNT = 60
+MAX_GRADIENT_AGE = MAX_STALENESS - 2  # when it is sent; two steps are left for transit
+_EMBEDDING_SIZE, _GRADIENT_SIZE = BATCH_SIZE * ROW_SIZE, BATCH_SIZE * GRADIENT_ROW_SIZE
+
+
+class OutboundEdge:
+    """What one neighbor is due, and what the present connection to it has carried."""
+
+    def __init__(self, neighbor_id: str, offset: int) -> None:
+        self.neighbor_id = neighbor_id
+        self.offset = offset
+        self.index = 0  # among the site's neighbors
+        self.terms = EdgeTerms()  # that this site states
+        self.rates = EdgeRates()  # on which both ends agree
+        self.live: Message | None = None  # the newest live embedding, without its tag
+        self.gradients: list[Message] = []
+        self.embedding_step = self.gradient_step = -math.inf  # when each kind was last sent
+        self.untrained_step = -math.inf  # the last update that gave this edge no gradient
+        self.reset_connection()
+
+    def reset_connection(self) -> None:
+        self.frame_step = -SET_LENGTH * CYCLE_LENGTH
+        self.sent_live: Message | None = None
+        self.shared_numbers: set[int] = set()  # of the batches whose embedding was sent
+        self.answered_numbers: set[int] = set()  # of the shared batches whose gradient was sent
+
+
+class PlannedFrame:
+    """The messages that a step has selected for one edge."""
+
+    __slots__ = ("cost", "edge", "entry", "live", "messages")
+
+    def __init__(self, edge: OutboundEdge, messages: list[Message], cost: int) -> None:
+        self.edge, self.messages, self.cost = edge, messages, cost
+        self.live = edge.live  # that the first message carries or renews
+        self.entry: StashEntry | None = None  # of its training embedding
+
+
+class Outbox:
+    """Owns the outbound state of all edges, and the frames of the newest step until they leave."""
+
+    def __init__(
+        self, parameters: RegionParameters, stash: Stash, drop_counts: Counter[str]
+    ) -> None:
+        self._parameters = parameters
+        self._stash = stash
+        self._drop_counts = drop_counts
+        self.edges: dict[str, OutboundEdge] = {}  # in the order of the model's neighbors
+        self.frames: dict[str, PlannedFrame] = {}  # the most urgent first
+        self.saturation = 0.0  # moving average of the steps in which a message did not fit
+
+    def shares_batches(self, edge: OutboundEdge) -> bool:
+        """A replay uses each batch once, so its slow edges skip batches instead."""
+        return edge.rates.batch_interval > 1 and not self._parameters.replay
+
+    def set_live_embeddings(self, origin: int, payloads: list[bytes]) -> None:
+        """An edge keeps the object of an unchanged embedding, which is then only renewed."""
+        incarnation = self._stash.incarnation
+        for edge, payload in zip(self.edges.values(), payloads, strict=True):
+            if not (edge.live and edge.live.payload == payload and edge.live.origin == origin):
+                key = compute_embedding_id(incarnation, origin, edge.terms, payload)
+                edge.live = Message(LIVE, 0, origin, incarnation, payload, embedding_id=key)
+
+    def offer_gradients(self, step: int, training: TrainingStep) -> None:
+        number = get_batch_number(self._parameters, step)
+        cycle, position = step // CYCLE_LENGTH % LIVE_CYCLE_COUNT, step % CYCLE_LENGTH
+        for edge, embedding, has_gradient in zip(
+            self.edges.values(), training.embeddings, training.has_gradient, strict=False
+        ):
+            if not has_gradient:
+                edge.untrained_step = step
+            if not (embedding and has_gradient and 0 <= step - embedding.step <= MAX_LEAD):
+                continue
+            if embedding.is_shared and (
+                number in edge.answered_numbers
+                # A large site trains on an edge in only some cycles, so it cannot await its turn.
+                or (
+                    cycle < (edge.offset - position) % LIVE_CYCLE_COUNT
+                    and step > edge.untrained_step + 2 * SET_LENGTH
+                )
+            ):
+                continue
+            start = edge.index * _GRADIENT_SIZE
+            payload, lead = (
+                training.gradient_rows[start : start + _GRADIENT_SIZE],
+                step - embedding.step,
+            )
+            gradient = Message(GRADIENT, step, 0, embedding.incarnation, payload, lead)
+            if edge.gradients:
+                self._expire_gradients(edge, step)
+            edge.gradients.append(gradient)
+
+    def select_frames(
+        self,
+        step: int,
+        neighbor_ids: Collection[str],
+        byte_limits: tuple[float, float, float],
+        get_rows: Callable[[StashEntry], bytes] | None,
+    ) -> None:
+        """Plan the frames of `step` for those of `neighbor_ids` that are due.
+
+        `byte_limits` bound the step's total: for live embeddings, for training traffic, and for
+        embeddings that an edge gets beyond its rate. Without `get_rows`, frames are heartbeats.
+        """
+        if self.frames:
+            unsent_count = sum(len(frame.messages) for frame in self.frames.values())
+            self._drop_counts["outbound_unsent"] += unsent_count
+        due = []
+        for neighbor_id in neighbor_ids:
+            edge = self.edges[neighbor_id]
+            interval, gradients = edge.rates.frame_interval, edge.gradients
+            if gradients and step - gradients[0].step > MAX_GRADIENT_AGE:
+                self._expire_gradients(edge, step)
+            if (step + edge.offset) // interval > (edge.frame_step + edge.offset) // interval or (
+                gradients and step - gradients[0].step == MAX_GRADIENT_AGE
+            ):
+                due.append(edge)
+        due.sort(key=attrgetter("frame_step"))
+
+        frames, total, is_saturated = {}, 0, False
+        for edge in due:
+            live, messages, cost = edge.live, [], EMPTY_FRAME_COST
+            if live and get_rows:
+                kind, payload = (RENEWAL, b"") if live is edge.sent_live else (LIVE, live.payload)
+                key, origin = live.embedding_id, live.origin
+                messages.append(
+                    Message(kind, step, origin, live.incarnation, payload, 0, False, key)
+                )
+                cost += MESSAGE_HEADER_SIZES[kind] + len(payload)
+            if total + cost > byte_limits[0]:
+                is_saturated = True
+                break
+            total += cost
+            frames[edge.neighbor_id] = PlannedFrame(edge, messages, cost)
+        self.frames = frames
+        if get_rows:
+            is_saturated |= self._add_training(step, total, byte_limits, get_rows)
+        self.saturation += (is_saturated - self.saturation) / SATURATION_STEP_COUNT
+
+    def take_messages(self, neighbor_id: str, step: int, incarnation: int) -> tuple[Message, ...]:
+        """Return what is still of use at clock step `step` to the neighbor's `incarnation`."""
+        frame = self.frames.pop(neighbor_id)
+        edge, messages = frame.edge, []
+        edge.frame_step = frame.messages[0].step if frame.messages else step
+        for message in frame.messages:
+            kind, age = message.kind, step - message.step
+            if kind is GRADIENT:
+                if age > MAX_GRADIENT_AGE or message.incarnation != incarnation:
+                    continue
+                edge.gradient_step = step
+                self._add_number(edge.answered_numbers, message.step)
+            elif kind is TRAINING:
+                if age >= PIPELINE_DEPTH:
+                    continue
+                assert frame.entry is not None
+                edge.embedding_step = message.step
+                self._stash.await_gradient(neighbor_id, message, frame.entry)
+                if message.is_shared:
+                    self._add_number(edge.shared_numbers, frame.entry.step)
+            elif age >= MAX_STALENESS:
+                continue
+            else:
+                edge.sent_live = frame.live
+            messages.append(message)
+        if expired_count := len(frame.messages) - len(messages):
+            self._drop_counts["outbound_expired"] += expired_count
+        return tuple(messages)
+
+    def discard_messages(self, edge: OutboundEdge) -> None:
+        """Send nothing that `edge` was due before now. A planned frame becomes a heartbeat."""
+        edge.live = None
+        edge.gradients.clear()
+        edge.shared_numbers.clear()
+        if frame := self.frames.get(edge.neighbor_id):
+            frame.messages.clear()
+
+    def _add_number(self, numbers: set[int], batch_step: int) -> None:
+        numbers.add(get_batch_number(self._parameters, batch_step))
+        if len(numbers) > 3 * CYCLE_LENGTH:
+            numbers.remove(min(numbers))
+
+    def _expire_gradients(self, edge: OutboundEdge, step: int) -> None:
+        while edge.gradients and step - edge.gradients[0].step > MAX_GRADIENT_AGE:
+            del edge.gradients[0]
+            self._drop_counts["outbound_expired"] += 1
+
+    def _add_training(
+        self,
+        step: int,
+        total: int,
+        byte_limits: tuple[float, float, float],
+        get_rows: Callable[[StashEntry], bytes],
+    ) -> bool:
+        """Add gradients and embeddings to the frames. Return whether one of them did not fit."""
+        next_entry = self._stash.entries.get(step + PIPELINE_DEPTH)
+        # Whether it is beyond the edge's rate, since when it has waited, its frame and its batch.
+        offers: list[tuple[bool, float, PlannedFrame, StashEntry | None]] = []
+        for frame in self.frames.values():
+            edge = frame.edge
+            if edge.gradients:
+                offers.append((False, edge.gradient_step, frame, None))
+            early_steps = edge.embedding_step + edge.rates.batch_interval - step
+            if self.shares_batches(edge):
+                is_extra = early_steps > edge.rates.frame_interval
+                if entry := self._find_shared_entry(edge, step, is_extra):
+                    offers.append((is_extra, edge.embedding_step, frame, entry))
+            elif next_entry and early_steps <= 0:
+                offers.append((False, edge.embedding_step, frame, next_entry))
+        offers.sort(key=itemgetter(0, 1))
+        for is_extra, _, frame, entry in offers:
+            edge = frame.edge
+            cost = (
+                MESSAGE_SIZES[TRAINING] if entry else MESSAGE_SIZES[GRADIENT] * len(edge.gradients)
+            )
+            if total + cost > byte_limits[1 + is_extra]:
+                return not is_extra
+            total += cost
+            frame.cost += cost
+            if entry is None:
+                frame.messages += edge.gradients
+                edge.gradients.clear()
+                continue
+            start, is_shared = edge.index * _EMBEDDING_SIZE, self.shares_batches(edge)
+            payload = get_rows(entry)[start : start + _EMBEDDING_SIZE]
+            lead = _get_later_use(entry.step, step) - step
+            fields = entry.origin, self._stash.incarnation, payload, lead, is_shared
+            frame.messages.append(Message(TRAINING, step, *fields))
+            frame.entry = entry
+        return False
+
+    def _find_shared_entry(
+        self, edge: OutboundEdge, step: int, is_extra: bool
+    ) -> StashEntry | None:
+        """Return the newest batch that the edge lacks, or beyond its rate the oldest."""
+        entries, stride = self._stash.shared_entries, edge.rates.batch_interval // CYCLE_LENGTH
+        for number in sorted(entries.keys() - edge.shared_numbers, reverse=not is_extra):
+            entry = entries[number]
+            if (
+                (number + edge.offset) % max(stride, 1) == 0
+                and step >= entry.creation_step + edge.offset % CYCLE_LENGTH
+                and _get_later_use(entry.step, step) // SET_LENGTH == entry.step // SET_LENGTH
+            ):
+                return entry
+        return None
+
+
+def _get_later_use(batch_step: int, step: int) -> int:
+    """Return the first step with the position of `batch_step` that an embedding can reach."""
+    earliest = max(step + PIPELINE_DEPTH, batch_step)
+    return earliest + (batch_step - earliest) % CYCLE_LENGTH

@@ -1,0 +1,358 @@
+"""The bytes of one connection: little-endian records whose sizes follow from their first bytes.
+
+A frame begins with the version and with flags, which name its parts. They follow in this order:
+
+    header      long: the clocks, and the fields that rarely change. Short: only how the clocks
+                differ from those of the last long header.
+    terms       only in the first frame, and when they change
+    live        a live embedding, or a renewal of the last one on this connection
+    training    a training embedding
+    gradients   up to MAX_GRADIENT_COUNT
+
+The encoder and the decoder of a connection each remember its last long header, so they must see
+every frame in order, as TLS guarantees. A new connection begins without any such state.
+
+A site sends its first frame before it has the neighbor's `Hello`. That frame has no messages and
+the format of its `min_version`. Later ones have the highest version that both ends speak.
+"""
+
+import struct
+from operator import attrgetter
+
+from msgspec.structs import astuple
+
+from splitcast.protocol.messages import (
+    BATCH_SIZE,
+    GRADIENT_ROW_SIZE,
+    GRADIENT_SLOT_SIZE,
+    LIVE_ROW_COUNT,
+    MAX_GRADIENT_COUNT,
+    MAX_SLOT_COUNT,
+    MIN_WIRE_VERSION,
+    ROW_SIZE,
+    SLOT_COUNT,
+    SLOT_SIZE,
+    WIRE_VERSION,
+    EdgeRates,
+    EdgeTerms,
+    Feature,
+    Frame,
+    Hello,
+    Message,
+    MessageKind,
+    PeerRecord,
+    ProtocolError,
+    VersionError,
+)
+
+LIVE, GRADIENT, TRAINING, RENEWAL = MessageKind
+
+# The lowest and highest version, the Hello's size, the slot count and the features. A later
+# release may append fields to the Hello, which this one skips.
+_HELLO = struct.Struct("<BBBBI16sQQQQQQQQq")
+_PREFIX_SIZE = 2  # the version and the flags
+_SHORT_HEADER = struct.Struct("<Iiih")  # monotonic, region time and echo in us; wall time in ms
+_LONG_HEADER = struct.Struct("<qqqqQQBHHB")
+_TERMS = struct.Struct("<BHIIQ")  # then a 32-bit digest per slot of the sender's Hello
+# Each message begins with its age: the sender's clock step minus the message's tag.
+_RENEWAL = struct.Struct("<bI")
+_LIVE = struct.Struct("<bIQ")
+_TRAINING = struct.Struct("<bB?Q")
+_GRADIENT = struct.Struct("<bB")
+
+_LIVE_FLAG, _RENEWAL_FLAG, _SPEED_FLAG, _TRAINING_FLAG, _GRADIENT_UNIT = 1, 2, 4, 8, 16
+_LONG_HEADER_FLAG, _TERMS_FLAG = 64, 128
+_LIVE_FLAGS = _LIVE_FLAG | _RENEWAL_FLAG | _SPEED_FLAG
+_FIRST_FLAGS = _LONG_HEADER_FLAG | _TERMS_FLAG
+_STATE_FIELDS = Frame.__struct_fields__[Frame.__struct_fields__.index("receiver_incarnation") :]
+_get_state = attrgetter(*_STATE_FIELDS)
+
+HELLO_SIZE = _HELLO.size
+HEADER_SIZE = _PREFIX_SIZE + _SHORT_HEADER.size
+FIRST_FRAME_SIZE = _PREFIX_SIZE + _LONG_HEADER.size + _TERMS.size + 4 * SLOT_COUNT
+MESSAGE_HEADER_SIZES = (_LIVE.size, _GRADIENT.size, _TRAINING.size, _RENEWAL.size)  # by kind
+MESSAGE_SIZES = {  # a live embedding with speeds has one more row
+    LIVE: _LIVE.size + ROW_SIZE,
+    GRADIENT: _GRADIENT.size + BATCH_SIZE * GRADIENT_ROW_SIZE,
+    TRAINING: _TRAINING.size + BATCH_SIZE * ROW_SIZE,
+    RENEWAL: _RENEWAL.size,
+}
+
+
+def encode_hello(hello: Hello) -> bytes:
+    return _HELLO.pack(
+        hello.min_version,
+        hello.max_version,
+        HELLO_SIZE,
+        hello.slot_count,
+        hello.features,
+        hello.release.encode(),
+        hello.edge_digest,
+        hello.incarnation,
+        hello.model_id,
+        hello.epoch,
+        hello.refused_incarnation,
+        *astuple(hello.receiver_record),
+    )
+
+
+def decode_hello(data: bytes) -> tuple[Hello | None, bytes]:
+    """Return the Hello at the start of `data`, or None if it is incomplete, and the other bytes."""
+    if data and not MIN_WIRE_VERSION <= data[0] <= WIRE_VERSION:
+        raise VersionError(
+            f"the neighbor uses wire format version {data[0]} and this site version {WIRE_VERSION}"
+        )
+    if len(data) < HELLO_SIZE or len(data) < data[2]:
+        return None, data
+    lowest, highest, size, slot_count, features, name, *fields = _HELLO.unpack_from(data)
+    if size < HELLO_SIZE or not 1 <= slot_count <= MAX_SLOT_COUNT:
+        raise ProtocolError(f"the Hello states a size of {size} and {slot_count} slots")
+    digest, incarnation, model_id, epoch, refused, *record = fields
+    release = "".join(filter(str.isprintable, name.decode("ascii", "ignore")))
+    identity = digest, incarnation, model_id, epoch, refused, PeerRecord(*record)
+    return Hello(*identity, release, slot_count, features, lowest, highest), data[size:]
+
+
+def _resize_rows(payload: bytes, kind: MessageKind, source_count: int, target_count: int) -> bytes:
+    """Cut or pad each row from `source_count` slots to `target_count`. Zeros are an empty slot."""
+    if source_count == target_count:
+        return payload
+    slot_size = GRADIENT_SLOT_SIZE if kind is GRADIENT else SLOT_SIZE
+    row_size = _get_row_size(kind, source_count)
+    source_size, target_size = source_count * slot_size, target_count * slot_size
+    rows = (payload[start : start + row_size] for start in range(0, len(payload), row_size))
+    return b"".join(
+        row[:source_size][:target_size].ljust(target_size, b"\0") + row[source_size:]
+        for row in rows
+    )
+
+
+def _get_row_size(kind: MessageKind, slot_count: int) -> int:
+    if kind is GRADIENT:
+        return GRADIENT_ROW_SIZE + (slot_count - SLOT_COUNT) * GRADIENT_SLOT_SIZE
+    return ROW_SIZE + (slot_count - SLOT_COUNT) * SLOT_SIZE
+
+
+class FrameEncoder:
+    """Encodes the frames that a site sends on one connection."""
+
+    def __init__(self, step_period_s: float) -> None:
+        self._step_period_us = round(step_period_s * 1e6)
+        self._slot_count, self._max_live_size = SLOT_COUNT, LIVE_ROW_COUNT * ROW_SIZE
+        self._terms: EdgeTerms | None = None
+        self._state: tuple[object, ...] = ()
+        self._base_times = 0, 0, 0, 0  # the monotonic time, and the others relative to it
+
+    def accept_hello(self, hello: Hello) -> None:
+        """Send only the slots and the optional fields that the neighbor's `hello` offers."""
+        self._slot_count = min(hello.slot_count, SLOT_COUNT)
+        if not hello.features & Feature.SPEED_ROW:
+            self._max_live_size = ROW_SIZE
+
+    def encode_frame(self, frame: Frame) -> bytes:
+        """A message whose tag is over 127 steps from the frame's time is omitted."""
+        monotonic = int(frame.monotonic * 1e6)
+        region_time = int(frame.region_time * 1e6)
+        echo, wall = int(frame.receiver_monotonic * 1e6), int(frame.wall * 1e6)
+        flags, header, state = 0, b"", _get_state(frame)
+        if state == self._state:
+            base, region_offset, echo_offset, wall_offset = self._base_times
+            try:  # noqa: SIM105, because `suppress` would double the cost of a header
+                header = _SHORT_HEADER.pack(
+                    monotonic - base,
+                    region_time - monotonic - region_offset,
+                    echo - monotonic - echo_offset,
+                    (wall - monotonic - wall_offset) // 1000,
+                )
+            except struct.error:
+                pass
+        if not header:
+            flags, self._state = _LONG_HEADER_FLAG, state
+            offsets = region_time - monotonic, echo - monotonic, wall - monotonic
+            self._base_times = monotonic, *offsets
+            header = _encode_long_header(frame, (monotonic, region_time, echo, wall))
+        if (terms := frame.terms) is not self._terms and terms != self._terms:
+            flags |= _TERMS_FLAG
+            header += _TERMS.pack(*astuple(terms.rates), *astuple(terms)[1:-1])
+            header += struct.pack(f"<{SLOT_COUNT}I", *terms.slot_digests)
+        self._terms = terms
+
+        clock_step, live, training, gradients = region_time // self._step_period_us, b"", b"", b""
+        for message in frame.messages:
+            age, kind, payload = clock_step - message.step, message.kind, message.payload
+            if not -128 <= age < 128:
+                continue
+            if kind is RENEWAL:
+                flags |= _RENEWAL_FLAG
+                live = _RENEWAL.pack(age, message.embedding_id)
+                continue
+            if kind is LIVE:
+                payload = payload[: self._max_live_size]
+                flags |= _LIVE_FLAG | _SPEED_FLAG * (len(payload) > ROW_SIZE)
+            payload = _resize_rows(payload, kind, SLOT_COUNT, self._slot_count)
+            if kind is GRADIENT:
+                flags += _GRADIENT_UNIT
+                gradients += _GRADIENT.pack(age, message.lead) + payload
+            elif kind is TRAINING:
+                flags |= _TRAINING_FLAG
+                fields = age, message.lead, message.is_shared, message.origin
+                training = _TRAINING.pack(*fields) + payload
+            else:
+                live = _LIVE.pack(age, message.embedding_id, message.origin) + payload
+        return b"%c%c%b%b%b%b" % (WIRE_VERSION, flags, header, live, training, gradients)
+
+
+def _encode_long_header(frame: Frame, times: tuple[int, int, int, int]) -> bytes:
+    bits = frame.serving, frame.has_duplicate, frame.origin_may_be_removed, frame.lacks_embedding
+    return _LONG_HEADER.pack(
+        *times,
+        frame.receiver_incarnation,
+        frame.receiver_step,
+        frame.origin_distance,
+        frame.origin_removal_count,
+        min(int(frame.justified_time // 86400), 2**16 - 1),
+        sum(bit << index for index, bit in enumerate(bits)),
+    )
+
+
+class FrameDecoder:
+    """Decodes the frames that a site receives on one connection.
+
+    It returns a renewal as the live embedding that it names, with the renewal's tag. That needs the
+    id of the connection's last live embedding, and the same slots as then. Any other renewal is
+    returned as it is, and renews nothing.
+    """
+
+    def __init__(self, step_period_s: float, hello: Hello) -> None:
+        """`hello` is the sender's."""
+        self._step_period_us = round(step_period_s * 1e6)
+        self._incarnation, self._model_id = hello.incarnation, hello.model_id
+        self._slot_count = min(hello.slot_count, SLOT_COUNT)
+        self._digests = struct.Struct(f"<{hello.slot_count}I")
+        self._row_size = _get_row_size(LIVE, self._slot_count)
+        self._gradient_size = BATCH_SIZE * _get_row_size(GRADIENT, self._slot_count)
+        self._frame_sizes: dict[int, int] = {}  # by flags
+        self._buffer = b""
+        self._terms = EdgeTerms()
+        self._state: tuple[int, int, int, int, float, bool, bool, bool, bool] | None = None
+        self._base_times = 0, 0, 0, 0
+        self._embedding: Message | None = None
+
+    def decode_frames(self, data: bytes) -> list[Frame]:
+        """Return the frames that `data` completes."""
+        data, offset, frames = self._buffer + data, 0, []
+        while len(data) - offset >= _PREFIX_SIZE:
+            if data[offset] != WIRE_VERSION:
+                raise ProtocolError(f"frame version is {data[offset]}, expected {WIRE_VERSION}")
+            flags = data[offset + 1]
+            end = offset + (self._frame_sizes.get(flags) or self._compute_frame_size(flags))
+            if end > len(data):
+                break
+            frames.append(self._decode_frame(data, offset + _PREFIX_SIZE, flags))
+            offset = end
+        self._buffer = data[offset:]
+        return frames
+
+    def _compute_frame_size(self, flags: int) -> int:
+        live_sizes = {
+            0: 0,
+            _RENEWAL_FLAG: _RENEWAL.size,
+            _LIVE_FLAG: _LIVE.size + self._row_size,
+            _LIVE_FLAG | _SPEED_FLAG: _LIVE.size + LIVE_ROW_COUNT * self._row_size,
+        }
+        is_first = self._state is None
+        if flags & _LIVE_FLAGS not in live_sizes or (is_first and flags < _FIRST_FLAGS):
+            raise ProtocolError(f"unknown frame flags {flags:#x}")
+        size = self._frame_sizes[flags] = (
+            _PREFIX_SIZE
+            + (_LONG_HEADER.size if flags & _LONG_HEADER_FLAG else _SHORT_HEADER.size)
+            + bool(flags & _TERMS_FLAG) * (_TERMS.size + self._digests.size)
+            + live_sizes[flags & _LIVE_FLAGS]
+            + bool(flags & _TRAINING_FLAG) * (_TRAINING.size + BATCH_SIZE * self._row_size)
+            + (flags // _GRADIENT_UNIT & MAX_GRADIENT_COUNT)
+            * (_GRADIENT.size + self._gradient_size)
+        )
+        return size
+
+    def _decode_frame(self, data: bytes, offset: int, flags: int) -> Frame:
+        if flags & _LONG_HEADER_FLAG:
+            self._decode_long_header(data, offset)
+            offset += _LONG_HEADER.size
+            elapsed = region_change = echo_change = wall_change_ms = 0
+        else:
+            changes = _SHORT_HEADER.unpack_from(data, offset)
+            elapsed, region_change, echo_change, wall_change_ms = changes
+            offset += _SHORT_HEADER.size
+        if flags & _TERMS_FLAG:
+            self._decode_terms(data, offset)
+            offset += _TERMS.size + self._digests.size
+        monotonic, region_offset, echo_offset, wall_offset = self._base_times
+        monotonic += elapsed
+        region_time = monotonic + region_offset + region_change
+        assert self._state is not None
+        return Frame(
+            self._incarnation,
+            self._model_id,
+            region_time / 1e6,
+            monotonic / 1e6,
+            (monotonic + wall_offset + 1000 * wall_change_ms) / 1e6,
+            (monotonic + echo_offset + echo_change) / 1e6,
+            self._decode_messages(data, offset, flags, region_time // self._step_period_us),
+            self._terms,
+            *self._state,
+        )
+
+    def _decode_long_header(self, data: bytes, offset: int) -> None:
+        monotonic, region_time, echo, wall, incarnation, step, distance, count, days, bits = (
+            _LONG_HEADER.unpack_from(data, offset)
+        )
+        self._base_times = monotonic, region_time - monotonic, echo - monotonic, wall - monotonic
+        flags = bool(bits & 1), bool(bits & 2), bool(bits & 4), bool(bits & 8)
+        self._state = incarnation, step, distance, count, days * 86400.0, *flags
+
+    def _decode_terms(self, data: bytes, offset: int) -> None:
+        frame_interval, batch_interval, revision, removal, weights_id = _TERMS.unpack_from(
+            data, offset
+        )
+        digests = self._digests.unpack_from(data, offset + _TERMS.size)
+        digests = (digests + (0,) * SLOT_COUNT)[:SLOT_COUNT]
+        if digests != self._terms.slot_digests:
+            self._embedding = None
+        rates = EdgeRates(frame_interval, batch_interval)
+        self._terms = EdgeTerms(rates, revision, removal, weights_id, digests)
+
+    def _decode_messages(
+        self, data: bytes, offset: int, flags: int, clock_step: int
+    ) -> tuple[Message, ...]:
+        assert self._state is not None
+        messages, sender, count = [], self._incarnation, self._slot_count
+        if flags & _RENEWAL_FLAG:
+            age, key = _RENEWAL.unpack_from(data, offset)
+            offset += _RENEWAL.size
+            if (held := self._embedding) and held.embedding_id == key:
+                message = Message(LIVE, clock_step - age, held.origin, sender, held.payload)
+            else:
+                message = Message(RENEWAL, clock_step - age, 0, sender, b"", embedding_id=key)
+            messages.append(message)
+        elif flags & _LIVE_FLAG:
+            age, key, origin = _LIVE.unpack_from(data, offset)
+            start = offset + _LIVE.size
+            offset = start + self._row_size * (LIVE_ROW_COUNT if flags & _SPEED_FLAG else 1)
+            payload = _resize_rows(data[start:offset], LIVE, count, SLOT_COUNT)
+            message = Message(LIVE, clock_step - age, origin, sender, payload, embedding_id=key)
+            self._embedding = message
+            messages.append(message)
+        if flags & _TRAINING_FLAG:
+            age, lead, is_shared, origin = _TRAINING.unpack_from(data, offset)
+            start = offset + _TRAINING.size
+            offset = start + BATCH_SIZE * self._row_size
+            payload = _resize_rows(data[start:offset], TRAINING, count, SLOT_COUNT)
+            step = clock_step - age
+            messages.append(Message(TRAINING, step, origin, sender, payload, lead, is_shared))
+        for _ in range(flags // _GRADIENT_UNIT & MAX_GRADIENT_COUNT):
+            age, lead = _GRADIENT.unpack_from(data, offset)
+            start = offset + _GRADIENT.size
+            offset = start + self._gradient_size
+            payload = _resize_rows(data[start:offset], GRADIENT, count, SLOT_COUNT)
+            messages.append(Message(GRADIENT, clock_step - age, 0, self._state[0], payload, lead))
+        return tuple(messages)
