@@ -14,7 +14,7 @@ def test_callback_runs_while_over_1024_connections_stay_ready(api, monkeypatch):
     wait_until(lambda: counters.open_connections == CONNECTION_COUNT)
     addresses = {
         each._descriptor: each._transport.get_extra_info("peername")
-        for each in api.server._limiter._connections
+        for each in api.server.limiter._unadmitted
     }
     response_counts = []
 

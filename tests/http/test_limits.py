@@ -6,7 +6,7 @@ import pytest
 
 from splitcast.http import limits
 from splitcast.http.request_body import RequestBody
-from tests.support.api import build_large_forecast, encode_post, encode_request
+from tests.support.api import READINGS_CSV, build_large_forecast, encode_post, encode_request
 from tests.support.cluster import wait_until
 
 
@@ -17,14 +17,11 @@ def test_thousands_of_connections_are_served(api):
     assert api.server.counters.open_connections == connection_count
 
 
-def test_idle_connections_are_evicted_before_authenticated_ones(start_api, https, monkeypatch):
-    monkeypatch.setattr(limits, "FIRST_REQUEST_GRACE_S", 0)
+def test_idle_connections_are_evicted_before_authenticated_ones(start_api, https):
     api = start_api(https, max_connections=8)
     client = api.connect()
     assert client.send_request(encode_request()).status == 200
     idle_clients = [api.connect(use_tls=False) for _ in range(30)]
-    # The handshake queue admits them in random order, and without a grace period any of them
-    # would evict the next client before its request.
     wait_until(lambda: api.server.counters.aborts_by_reason["connection_limit"] == 23)
     assert api.send_request(encode_request()).status == 200
     assert client.send_request(encode_request()).status == 200
@@ -34,6 +31,55 @@ def test_idle_connections_are_evicted_before_authenticated_ones(start_api, https
         wait_until(lambda: len(selector.select(0)) == 24)
         assert {key.fileobj.recv(1) for key, _ in selector.select(0)} == {b""}
     assert api.server.counters.open_connections == 8
+
+
+def fill_site(api):
+    clients = [api.connect() for _ in range(7)]
+    assert [client.send_request(encode_request()).status for client in clients] == [200] * 7
+    return clients
+
+
+def test_full_site_keeps_its_clients_and_answers_one_request_of_a_new_one(start_api, https):
+    api = start_api(https, max_connections=8)
+    clients = fill_site(api)
+    for request, expected_status in 3 * [
+        (encode_request(), 200),
+        (encode_post(), 200),
+        (encode_request("/v1/forecast/stream"), 503),
+    ]:
+        response = api.send_request(request)
+        assert (response.status, response.headers["Connection"]) == (expected_status, "close")
+    assert [client.send_request(encode_request()).status for client in clients] == [200] * 7
+    clients[0].close()
+    wait_until(lambda: "Connection" not in api.send_request(encode_request()).headers)
+
+
+def test_new_client_replaces_the_connection_that_has_been_idle_longest(start_api, monkeypatch):
+    monkeypatch.setattr(limits, "MIN_IDLE_S", 0)
+    api = start_api(max_connections=8)
+    idle_client, *clients = fill_site(api)
+    clients.append(api.connect())
+    for _ in range(2):
+        assert [client.send_request(encode_request()).status for client in clients] == [200] * 7
+    assert idle_client.read_until_closed() == b""
+
+
+def test_clients_without_a_token_do_not_abort_a_post_to_a_full_site(start_api):
+    api = start_api(max_connections=8)
+    fill_site(api)
+    uploader, request = api.connect(), encode_post(headers=["Expect: 100-continue"])
+    assert uploader.send_request(request.removesuffix(READINGS_CSV)).status == 100
+    assert [api.connect().read_until_closed() for _ in range(5)] == [b""] * 5
+    assert uploader.send_request(READINGS_CSV).status == 200
+
+
+def test_shed_client_gets_its_response_and_is_told_to_reconnect(api):
+    client = api.connect()
+    assert [client.send_request(encode_request()).status for _ in range(2)] == [200, 200]
+    with api.pause_loop():
+        api.server.limiter.shed_connections(1)
+    response = client.send_request(encode_request())
+    assert (response.status, response.headers["Connection"]) == (200, "close")
 
 
 @pytest.mark.parametrize("data", [encode_request()[:-2], encode_post()[:-2]], ids=["head", "body"])
@@ -93,8 +139,7 @@ def test_memory_limit_spares_a_small_unfinished_request(start_api):
     assert client.send_request(request[20:]).status == 200
 
 
-def test_clients_without_a_token_do_not_evict_an_authenticated_one(start_api, monkeypatch):
-    monkeypatch.setattr(limits, "FIRST_REQUEST_GRACE_S", 60)
+def test_clients_without_a_token_do_not_evict_an_authenticated_one(start_api):
     api = start_api(max_connections=8)
     client = api.connect()
     assert client.send_request(encode_request()).status == 200

@@ -5,16 +5,15 @@ import ssl
 import struct
 import threading
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 from unittest.mock import Mock
 
 import psutil
 import pytest
 
 from splitcast.http import limits, listener
-from splitcast.server import connection
-from splitcast.system.clocks import read_monotonic
-from tests.support.api import encode_post, encode_request
+from splitcast.http.server_table import ServerTable
+from tests.support.api import RunningApi, encode_post, encode_request
 from tests.support.cluster import wait_until
 
 HANDSHAKE_RECORD_TYPE = b"\x16"
@@ -66,24 +65,40 @@ def test_request_is_answered_between_queued_handshakes(start_api, monkeypatch):
     assert connection_counts[-1] <= 11
 
 
-def test_time_in_the_handshake_queue_does_not_shorten_the_grace_period(start_api, monkeypatch):
-    queue_time_s, take_client = [0.0], listener.HandshakeQueue.take_client
-    for module in (connection, limits):
-        monkeypatch.setattr(module, "read_monotonic", lambda: read_monotonic() + queue_time_s[0])
+def test_full_site_refuses_new_clients_before_their_handshakes(start_api, monkeypatch):
+    monkeypatch.setattr(listener, "monotonic", lambda: 1.0)
+    monkeypatch.setattr(listener, "MAX_OVERFLOW_COUNT_PER_HOST", 2)
+    api = start_api(https=True, max_connections=8)
+    clients = [api.connect() for _ in range(7)]
+    assert [client.send_request(encode_request()).status for client in clients] == [200] * 7
+    assert [api.send_request(encode_post()).status for _ in range(2)] == [200, 200]
+    for _ in range(20):
+        with pytest.raises((ConnectionError, ssl.SSLEOFError)):
+            api.connect()
+    assert api.server.counters.aborts_by_reason["refused"] == 20
+    assert [client.send_request(encode_request()).status for client in clients] == [200] * 7
 
-    def take_client_late(queue):
-        queue_time_s[0] = 10 * limits.FIRST_REQUEST_GRACE_S
-        return take_client(queue)
 
-    monkeypatch.setattr(limits, "FIRST_REQUEST_GRACE_S", 60)
-    api = start_api(https=True, max_connections=2)
-    idle_client = api.connect()
-    assert idle_client.send_request(encode_request()).status == 200
-    monkeypatch.setattr(listener.HandshakeQueue, "take_client", take_client_late)
-    queued_client = api.connect()
-    assert api.send_request(encode_request()).status == 200
-    assert queued_client.send_request(encode_request()).status == 200
-    assert idle_client.read_until_closed() == b""
+@pytest.fixture
+def two_servers(tmp_path):
+    with closing(RunningApi(tmp_path, False, None)) as main:
+        table, listening_socket = ServerTable(main.table.descriptor, 1), main.listener.socket.dup()
+        with closing(RunningApi(tmp_path, False, None, table, listening_socket)) as extra:
+            yield main, extra
+
+
+def test_servers_share_the_connections_evenly(two_servers, monkeypatch):
+    monkeypatch.setattr(listener, "MAX_DEFERRAL_S", 60)
+    for _ in range(100):
+        assert two_servers[0].send_request(encode_request()).status == 200
+    first, second = (each.server.counters.open_connections for each in two_servers)
+    assert first + second == 100 and abs(first - second) <= 4
+
+
+def test_paused_server_leaves_no_new_client_waiting(two_servers):
+    main, extra = two_servers
+    with extra.pause_loop():
+        assert {main.send_request(encode_request()).status for _ in range(20)} == {200}
 
 
 def test_accepting_resumes_after_descriptor_exhaustion(api, monkeypatch, caplog):

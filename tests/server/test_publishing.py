@@ -118,7 +118,7 @@ def test_named_token_expires_without_a_reload(api, monkeypatch):
 
 def test_rate_limit_spans_connections_and_spares_other_tokens(api, monkeypatch):
     now = [1.0]
-    monkeypatch.setattr("splitcast.http.authentication.monotonic", lambda: now[0])
+    monkeypatch.setattr("splitcast.http.rate_limits.monotonic", lambda: now[0])
     add_partner(api, requests_per_s=2)
     request = encode_request(token=PARTNER_TOKEN)
     responses = [api.send_request(request) for _ in range(5)]
@@ -233,7 +233,7 @@ def test_request_waits_for_a_forecast_that_is_about_to_change(api):
 
 
 def test_held_request_counts_once_and_a_status_is_held_too(api, monkeypatch):
-    monkeypatch.setattr("splitcast.http.authentication.monotonic", lambda: 1.0)
+    monkeypatch.setattr("splitcast.http.rate_limits.monotonic", lambda: 1.0)
     add_partner(api, requests_per_s=2)  # which allows four requests
     client = api.connect()
     assert client.send_request(encode_request(token=PARTNER_TOKEN)).status == 200
@@ -280,7 +280,7 @@ def test_stream_reports_an_outage_within_its_minimum_interval(api):
 @pytest.fixture
 def rate_clock(monkeypatch):
     now = [1.0]
-    monkeypatch.setattr("splitcast.http.authentication.monotonic", lambda: now[0])
+    monkeypatch.setattr("splitcast.http.rate_limits.monotonic", lambda: now[0])
     return now
 
 

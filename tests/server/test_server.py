@@ -1,9 +1,8 @@
 import pytest
 
 from splitcast.errors import InputError
-from splitcast.server.api_server import ApiServer
-from splitcast.worker.endpoints.routes import WORKER_ENDPOINTS
-from tests.support.api import READINGS_CSV, encode_post, encode_request
+from splitcast.http.server_table import ServerTable
+from tests.support.api import READINGS_CSV, create_server, encode_post, encode_request
 
 
 def test_reload_revokes_a_token_on_an_open_connection(api):
@@ -50,7 +49,7 @@ def test_close_notify_is_answered(start_api):
 def test_occupied_port_is_named(api):
     port = api.backend.configuration.settings.api_port
     with pytest.raises(InputError, match=f"api_port {port}.*in use"):
-        api.run_coroutine(ApiServer(api.backend, WORKER_ENDPOINTS).start())
+        create_server(api.backend, ServerTable()).start()
 
 
 def test_post_with_a_new_token_waits_for_the_reload(api):

@@ -1,6 +1,7 @@
 """An ApiServer with a controllable backend, and a client that exposes the raw socket."""
 
 import asyncio
+import copy
 import http.client
 import json
 import pickle
@@ -18,6 +19,8 @@ import numpy as np
 import uvloop
 
 from splitcast.history.site_history import SiteHistory
+from splitcast.http.rate_limits import BucketAllocator
+from splitcast.http.server_table import ServerTable
 from splitcast.ingest.service import ReadingService, SubmissionObserver
 from splitcast.ipc.forecast_content import Content, ContentEncoder
 from splitcast.ipc.shared_publication import ServedForecast
@@ -27,6 +30,7 @@ from splitcast.schema.forecast import Forecast
 from splitcast.schema.region_parameters import RegionParameters
 from splitcast.schema.status import NeighborStatus, SiteStatus
 from splitcast.server.api_server import ApiServer
+from splitcast.server.site_endpoints import ServerUsage, build_site_endpoints
 from splitcast.settings.site_configuration import SiteConfiguration, SiteSettings
 from splitcast.storage.readings.operations import OperationResult
 from splitcast.storage.readings.posts import plan_request
@@ -193,6 +197,9 @@ class FakeBackend(SubmissionObserver):
     def get_status(self):
         return self.status
 
+    def list_problem_messages(self):
+        return self.status.problems
+
     def get_history(self):
         return self.history
 
@@ -222,8 +229,10 @@ class FakeBackend(SubmissionObserver):
         return self.configuration
 
     def forward_request(self, request):
-        copy = pickle.loads(pickle.dumps(request))
-        return asyncio.get_running_loop().run_in_executor(None, answer_worker_request, self, copy)
+        request = pickle.loads(pickle.dumps(request))
+        return asyncio.get_running_loop().run_in_executor(
+            None, answer_worker_request, self, request
+        )
 
     def update_file(self, name, transform):
         path = self.configuration.directory / name
@@ -295,18 +304,37 @@ class RawClient:
         self.socket.close()
 
 
+def create_server(backend, table, limits=None):
+    buckets = BucketAllocator(table)
+
+    def assign_rows():
+        return buckets.assign_rows(backend.configuration.settings.named_tokens.values())
+
+    async def collect_usage():
+        return ServerUsage(copy.deepcopy(server.counters), 0.0)
+
+    endpoints = [*WORKER_ENDPOINTS, *build_site_endpoints(backend, collect_usage)]
+    server = ApiServer(backend, endpoints, table, assign_rows, limits)
+    return server
+
+
 class RunningApi:
     """Runs an ApiServer on uvloop in a background thread."""
 
-    def __init__(self, directory, https, limits):
+    def __init__(self, directory, https, limits, table=None, listening_socket=None):
         self.backend = FakeBackend(directory, https)
-        self.server = ApiServer(self.backend, WORKER_ENDPOINTS, limits)
+        self.table = table or ServerTable()
+        self.server = create_server(self.backend, self.table, limits)
         self.certificate_path = self.backend.configuration.api_tls_files[0] if https else None
         self.clients = []
         self.loop_errors = []
         self.loop = uvloop.new_event_loop()
         self.loop.set_exception_handler(lambda _, context: self.loop_errors.append(context))
-        self.loop.run_until_complete(self.server.start())
+
+        async def start_server():
+            return self.server.start(listening_socket)
+
+        self.listener = self.loop.run_until_complete(start_server())
         self._thread = threading.Thread(target=self.loop.run_forever, daemon=True)
         self._thread.start()
 

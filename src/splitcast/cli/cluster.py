@@ -9,7 +9,9 @@ from pathlib import Path
 import click
 
 from splitcast.cli.options import directory_argument
+from splitcast.cli.servers_option import servers_option
 from splitcast.cluster.inventory import build_inventory, encode_inventory
+from splitcast.cluster.process_title import SERVER_COUNT_VARIABLE
 from splitcast.cluster.supervisor import Supervisor
 from splitcast.system.logs import BackgroundHandler
 
@@ -36,8 +38,13 @@ def parse_cpu_list(text: str) -> list[int]:
     metavar="LIST",
     help="Pin the sites to this set of CPUs, such as 0-3,8.",
 )
+@servers_option
 def start_cluster(
-    directory: Path, host: str | None, no_restart: bool, cpus: list[int] | None
+    directory: Path,
+    host: str | None,
+    no_restart: bool,
+    cpus: list[int] | None,
+    server_count: int | None,
 ) -> None:
     """Start and supervise the sites until SIGINT or SIGTERM."""
     logging.basicConfig(
@@ -49,6 +56,8 @@ def start_cluster(
         stop_signals.append(signal.SIGHUP)
     for signal_number in stop_signals:
         signal.signal(signal_number, lambda number, _: received_signals.append(number))
+    if server_count:
+        os.environ[SERVER_COUNT_VARIABLE] = str(server_count)
     if cpus:
         os.sched_setaffinity(0, cpus)
     Supervisor(directory, host, not no_restart).run(lambda: bool(received_signals))

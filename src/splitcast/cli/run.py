@@ -7,6 +7,7 @@ from pathlib import Path
 import click
 
 from splitcast.cli.options import EXISTING_DIRECTORY
+from splitcast.cli.servers_option import servers_option
 from splitcast.cluster.process_title import COLOCATED_COUNT_VARIABLE
 from splitcast.engine.checkpoint import Provenance
 from splitcast.errors import CorruptStoreError, InputError
@@ -22,10 +23,11 @@ from splitcast.storage.steps.checkpoints import CheckpointStore
 @click.command()
 @click.argument("site_directory", type=EXISTING_DIRECTORY)
 @click.option("--colocated-count", type=int, hidden=True, envvar=COLOCATED_COUNT_VARIABLE)
-def run_site(site_directory: Path, colocated_count: int | None) -> None:
+@servers_option
+def run_site(site_directory: Path, colocated_count: int | None, server_count: int | None) -> None:
     """Run one site in the foreground until SIGINT or SIGTERM."""
     try:
-        run_site_process(site_directory, colocated_count)
+        run_site_process(site_directory, colocated_count, server_count)
     except CorruptStoreError as error:
         raise click.ClickException(f"{error}; {error.remedy}") from error
 

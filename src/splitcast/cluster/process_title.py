@@ -4,6 +4,7 @@ import sys
 from pathlib import Path
 
 COLOCATED_COUNT_VARIABLE = "SPLITCAST_COLOCATED_COUNT"  # the sites of a site's supervisor
+SERVER_COUNT_VARIABLE = "SPLITCAST_SERVERS"  # the default of `--servers`
 SITE_ARGUMENTS = ("site", "run")
 _SEPARATOR = f" -P -m splitcast {' '.join(SITE_ARGUMENTS)} "
 

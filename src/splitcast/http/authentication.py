@@ -1,13 +1,14 @@
 """Bearer tokens: their permissions, expiry and rate limits."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from dataclasses import dataclass
 from hashlib import sha256
 from http import HTTPStatus
 from math import ceil, inf
-from time import monotonic, time
+from time import time
 from typing import Literal
 
+from splitcast.http.rate_limits import RateBucket
 from splitcast.http.responses import HttpError
 from splitcast.settings.api_access import NamedToken
 
@@ -15,7 +16,6 @@ from splitcast.settings.api_access import NamedToken
 # operator: everything that contains readings. An operator token has the read permission too.
 Permission = Literal["read", "write", "operator"]
 
-BURST_S = 2.0  # an idle named token saves up this many seconds of requests, and at least one
 _TOKEN_NAMES = {"read": "a read token", "write": "a write token", "operator": "an operator token"}
 _CHALLENGE_HEADER = b"WWW-Authenticate: Bearer\r\n"
 
@@ -28,25 +28,20 @@ class Grant:
     name: str = ""
     expiry_time: float = inf  # Unix seconds
     requests_per_s: float = 0.0
-    request_balance: float = inf
-    refill_time: float = 0.0
+    bucket: RateBucket | None = None
+
+    def __reduce__(self) -> tuple[object, ...]:
+        """Only the process that has received a request counts it."""
+        return Grant, (self.permissions, self.name)
 
     def take_request(self) -> bool:
         """Count a request, or return False if the rate limit or the expiry forbids it."""
-        if not self.name:
-            return True
-        now, rate = monotonic(), self.requests_per_s
-        balance = min(
-            self.request_balance + (now - self.refill_time) * rate, max(BURST_S * rate, 1)
-        )
-        if balance < 1 or time() >= self.expiry_time:
-            return False
-        self.request_balance, self.refill_time = balance - 1, now
-        return True
+        return self.bucket is None or (time() < self.expiry_time and self.bucket.take_request())
 
     def return_request(self) -> None:
         """Reverse `take_request` for a request that will be counted again."""
-        self.request_balance += 1
+        if self.bucket:
+            self.bucket.return_request()
 
     def build_rate_error(self) -> HttpError:
         message = f"the token {self.name!r} exceeds its {self.requests_per_s:g} requests per second"
@@ -62,7 +57,7 @@ class TokenVerifier:
         read_tokens: Iterable[str],
         write_tokens: Iterable[str],
         operator_tokens: Iterable[str] = (),
-        named_tokens: Mapping[str, NamedToken] = {},
+        named_tokens: Iterable[tuple[str, NamedToken, RateBucket]] = (),
     ) -> None:
         self._grants: dict[str, Grant] = {}
         for tokens, permissions in (
@@ -73,9 +68,11 @@ class TokenVerifier:
             for token in tokens:
                 digest = sha256(token.encode()).hexdigest()
                 self._grants.setdefault(digest, Grant(set())).permissions |= permissions
-        for name, named in named_tokens.items():
+        for name, named, bucket in named_tokens:
             expiry_time = named.expires_at.timestamp() if named.expires_at else inf
-            self._grants[named.sha256] = Grant({"read"}, name, expiry_time, named.requests_per_s)
+            self._grants[named.sha256] = Grant(
+                {"read"}, name, expiry_time, named.requests_per_s, bucket
+            )
 
     def verify_header(self, authorization: bytes, permission: Permission) -> Grant:
         """Raise HttpError unless the Authorization header value grants `permission`."""

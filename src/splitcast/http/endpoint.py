@@ -21,8 +21,9 @@ Query = TypeVar("Query", bound=msgspec.Struct)
 Body = TypeVar("Body")
 # The server passes a ServerCall. loop: the handler must not block. server: it returns a future.
 # The worker passes a Call. query: the handler may read the disk. ingest: it writes.
+# main: in an extra server, an endpoint that the main server answers.
 # Each but the first has a bounded queue and a timeout.
-Thread = Literal["loop", "server", "query", "ingest"]
+Thread = Literal["loop", "server", "query", "ingest", "main"]
 
 
 @dataclass(frozen=True, slots=True)

@@ -37,15 +37,20 @@ class JobQueue:
         other._linked_queues.append(self)
 
     def submit_job(
-        self, start_job: StartJob, byte_count: int, client: Hashable
+        self, start_job: StartJob, byte_count: int, client: Hashable, elapsed_s: float = 0.0
     ) -> asyncio.Future[bytes]:
-        """Return a future of the job's response, or of an error response after the timeout."""
+        """Return a future of the job's response, or of an error response after the timeout.
+
+        `elapsed_s` of the timeout have already passed in another process.
+        """
+        if elapsed_s >= self._timeout_s:
+            raise self._build_timeout_error()
         queued_bytes = byte_count + sum(self._byte_counts.values())
         if len(self._byte_counts) >= MAX_QUEUED_JOBS or queued_bytes > MAX_QUEUED_BYTES:
             raise self._build_error("queue is full")
         loop = asyncio.get_running_loop()
         response: asyncio.Future[bytes] = loop.create_future()
-        timer = loop.call_later(self._timeout_s, self._expire_job, response, client)
+        timer = loop.call_later(self._timeout_s - elapsed_s, self._expire_job, response, client)
         response.add_done_callback(lambda _: timer.cancel())
         self._jobs_by_client.setdefault(client, {})[response] = start_job
         self._byte_counts[response] = byte_count
@@ -63,12 +68,14 @@ class JobQueue:
         )
         return HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
 
+    def _build_timeout_error(self) -> HttpError:
+        return self._build_error(f"timeout of {self._timeout_s:g} s expired")
+
     def _expire_job(self, response: asyncio.Future[bytes], client: Hashable) -> None:
         self._jobs_by_client.get(client, {}).pop(response, None)
         self._byte_counts.pop(response, None)
         if not response.done():
-            error = self._build_error(f"timeout of {self._timeout_s:g} s expired")
-            response.set_result(encode_error_response(error))
+            response.set_result(encode_error_response(self._build_timeout_error()))
 
     def _can_start_job(self) -> bool:
         return len(self._running_responses) < self._max_running_count and not any(

@@ -1,10 +1,16 @@
-"""Limits on the descriptors, memory and time that all API connections use together."""
+"""Limits on the descriptors, memory and time that the connections of one process use together.
+
+A connection is *admitted* at its first request with a valid token, if there is room. It then stays
+until it has been idle for MIN_IDLE_S and a new client needs its place. The other connections have
+at least UNADMITTED_FRACTION of the places, and replace each other in the order of their arrival.
+"""
 
 import asyncio
 import resource
-from collections import Counter
+from collections import Counter, OrderedDict
 from dataclasses import dataclass, field
 from heapq import nlargest
+from math import ceil, inf
 from operator import attrgetter
 from time import monotonic
 from typing import Protocol
@@ -12,15 +18,16 @@ from typing import Protocol
 from msgspec import Struct
 
 from splitcast.http.iteration_limit import IterationLimiter
+from splitcast.http.server_table import ServerTable
 from splitcast.system.clocks import read_monotonic
 
-MAX_CONNECTIONS = 10_000
-MAX_TLS_CONNECTIONS = 4_000
+MAX_CONNECTIONS = 15_000  # with the handshake queue, they fit in a limit of 20,000 descriptors
 MAX_BUFFERED_BYTES = 32 * 1024 * 1024
 MIN_HANDSHAKE_COUNT = 16  # that may be unfinished even if other transfers fill the memory
 RESERVED_DESCRIPTORS = 512  # for peers, stores and connections that were just accepted
-FIRST_REQUEST_GRACE_S = 1.0  # for which a new connection counts as authenticated
-MAX_GRACE_FRACTION = 1 / 8  # of the connections, so that a flood of new ones evicts only its own
+UNADMITTED_FRACTION = 1 / 8
+MIN_IDLE_S = 20.0  # longer than the interval between a stream's heartbeats
+IDLE_SEARCH_PERIOD_S = 1.0
 SMALL_TRANSFER_BYTES = 4096  # a request head; aborting it would free nothing
 EVICTION_FRACTION = 1 / 64  # evicting in batches amortizes the sort
 
@@ -43,6 +50,13 @@ class ApiCounters:
     def get_response_count(self) -> int:
         return self.cached_request_count + self.responses_by_status.total()
 
+    def add_counts(self, other: "ApiCounters") -> None:
+        self.open_connections += other.open_connections
+        self.finished_connections += other.finished_connections
+        self.cached_request_count += other.cached_request_count
+        self.responses_by_status.update(other.responses_by_status)
+        self.aborts_by_reason.update(other.aborts_by_reason)
+
 
 class LimitedConnection(Protocol):
     last_request_time: float  # of its creation, until a request has a valid token
@@ -50,6 +64,12 @@ class LimitedConnection(Protocol):
 
     def is_waiting(self) -> bool:
         """Return whether it waits for the site, and not for its client."""
+
+    def is_in_request(self) -> bool:
+        """Return whether a request is being received or answered."""
+
+    def close_after_response(self) -> None:
+        """Make the next response the last one. Its header tells the client so."""
 
     def abort(self) -> None:
         """Close immediately, and call ConnectionLimiter.remove_connection."""
@@ -69,12 +89,16 @@ def reserve_descriptors(connection_count: int) -> int:
 class ConnectionLimiter:
     """Aborts connections to stay within ApiLimits. Idle connections have no timer."""
 
-    def __init__(self, limits: ApiLimits, counters: ApiCounters) -> None:
+    def __init__(self, limits: ApiLimits, counters: ApiCounters, table: ServerTable) -> None:
         self.iterations = IterationLimiter()
         self._limits = limits
-        self._counters = counters
-        self._max_connections = reserve_descriptors(limits.max_connections)
-        self._connections: set[LimitedConnection] = set()
+        self._counters, self._table = counters, table
+        self.max_connections = count = reserve_descriptors(limits.max_connections)
+        self._max_admitted_count = max(count - ceil(count * UNADMITTED_FRACTION), 1)
+        self._admitted: set[LimitedConnection] = set()
+        self._unadmitted: OrderedDict[LimitedConnection, None] = OrderedDict()  # oldest first
+        self._idle_candidates: list[LimitedConnection] = []  # the longest idle last
+        self._idle_search_time = -inf
         # Connections with an unfinished request or response: buffered bytes and deadline.
         # They are in the order of their deadlines, so one timer serves all of them.
         self._transfers: dict[LimitedConnection, tuple[int, float]] = {}
@@ -83,19 +107,66 @@ class ConnectionLimiter:
         self._handshakes: dict[LimitedConnection, int] = {}  # OpenSSL's bytes; the oldest first
         self._handshake_bytes = 0
 
-    def add_connection(self, connection: LimitedConnection, is_tls: bool) -> None:
-        limit = min(self._max_connections, MAX_TLS_CONNECTIONS) if is_tls else self._max_connections
-        if len(self._connections) >= limit:
-            self._evict_connections()
-        self._connections.add(connection)
-        self._counters.open_connections = len(self._connections)
+    def add_connection(self, connection: LimitedConnection) -> None:
+        if len(self._admitted) + len(self._unadmitted) >= self.max_connections:
+            replaceable = (
+                each
+                for each in self._unadmitted
+                if not (each.is_authenticated and each.is_in_request())
+            )
+            self.abort_connection(oldest := next(replaceable, connection), "connection_limit")
+            if oldest is connection:
+                return
+        self._unadmitted[connection] = None
+        self._count_connections()
+
+    def admit_connection(self, connection: LimitedConnection) -> bool:
+        """Return whether an authenticated `connection` may stay open after its request."""
+        if connection in self._unadmitted:
+            if not self.has_room():
+                return False
+            if len(self._admitted) >= self._max_admitted_count:
+                self.abort_connection(self._idle_candidates.pop(), "connection_limit")
+            del self._unadmitted[connection]
+            self._admitted.add(connection)
+        return True
+
+    def has_room(self) -> bool:
+        """Return whether another connection can be admitted, perhaps instead of an idle one."""
+        if len(self._admitted) < self._max_admitted_count:
+            return True
+        now, candidates = read_monotonic(), self._idle_candidates
+        if not candidates and now >= self._idle_search_time + IDLE_SEARCH_PERIOD_S:
+            self._idle_search_time = now
+            candidates += [each for each in self._admitted if _is_idle(each, now)]
+            candidates.sort(key=attrgetter("last_request_time"), reverse=True)
+        while candidates and not (
+            candidates[-1] in self._admitted and _is_idle(candidates[-1], now)
+        ):
+            candidates.pop()
+        return bool(candidates)
 
     def remove_connection(self, connection: LimitedConnection) -> None:
         self.finish_transfer(connection)
-        if connection in self._connections:
-            self._connections.remove(connection)
-            self._counters.finished_connections += connection.is_authenticated
-        self._counters.open_connections = len(self._connections)
+        if connection in self._admitted:
+            self._admitted.remove(connection)
+            self._counters.finished_connections += 1
+        self._unadmitted.pop(connection, None)
+        self._count_connections()
+
+    def shed_connections(self, count: int) -> None:
+        """Have the `count` most recently active clients connect again, to another process."""
+        for connection in nlargest(count, self._admitted, attrgetter("last_request_time")):
+            connection.close_after_response()
+
+    def drain_connections(self) -> None:
+        """Close idle connections, and each other one after its next response."""
+        now = read_monotonic()
+        for connection in [*self._admitted, *self._unadmitted]:
+            if _is_idle(connection, now):
+                connection.abort()
+            else:
+                connection.close_after_response()
 
     def update_transfer(self, connection: LimitedConnection, byte_count: int) -> None:
         """Record a connection's buffered bytes. The first call starts its transfer timeout."""
@@ -129,7 +200,7 @@ class ConnectionLimiter:
             self._handshake_bytes -= self._handshakes.pop(connection, 0)
 
     def abort_connections(self) -> None:
-        for connection in list(self._connections):
+        for connection in [*self._admitted, *self._unadmitted]:
             connection.abort()
 
     def _expire_transfers(self) -> None:
@@ -147,24 +218,9 @@ class ConnectionLimiter:
                 self.abort_connection(connection, "timeout")
         self._has_timer = bool(self._transfers)
 
-    def _evict_connections(self) -> None:
-        """Abort connections that never authenticated first, then the least recently used."""
-        grace_start = read_monotonic() - FIRST_REQUEST_GRACE_S
-        new_connections = [
-            connection
-            for connection in self._connections
-            if not connection.is_authenticated and connection.last_request_time > grace_start
-        ]
-        grace_count = 1 + int(len(self._connections) * MAX_GRACE_FRACTION)
-        in_grace = set(nlargest(grace_count, new_connections, key=attrgetter("last_request_time")))
-
-        def get_priority(connection: LimitedConnection) -> tuple[bool, float]:
-            is_protected = connection.is_authenticated or connection in in_grace
-            return is_protected, connection.last_request_time
-
-        eviction_count = 1 + int(len(self._connections) * EVICTION_FRACTION)
-        for connection in sorted(self._connections, key=get_priority)[:eviction_count]:
-            self.abort_connection(connection, "connection_limit")
+    def _count_connections(self) -> None:
+        count = self._counters.open_connections = len(self._admitted) + len(self._unadmitted)
+        self._table.open_counts[self._table.server_index] = count
 
     def _evict_transfers(self) -> None:
         """Abort large unauthenticated transfers first, then those with the most bytes."""
@@ -181,3 +237,7 @@ class ConnectionLimiter:
     def abort_connection(self, connection: LimitedConnection, reason: str) -> None:
         self._counters.aborts_by_reason[reason] += 1
         connection.abort()
+
+
+def _is_idle(connection: LimitedConnection, now: float) -> bool:
+    return now - connection.last_request_time >= MIN_IDLE_S and not connection.is_in_request()

@@ -2,15 +2,23 @@
 
 libuv accepts one connection per loop iteration. On a saturated site that is a few dozen per
 second, so a feed or health check would wait behind reconnecting clients for many seconds.
+
+All server processes of a site accept from one socket. One that has more connections than another
+leaves new ones to that process, unless it fails to take them.
 """
 
 import asyncio
 import logging
 import socket
+import struct
+from collections import Counter
 from collections.abc import Callable
+from math import inf
+from time import monotonic
 
 from splitcast.http.handshake_queue import AcceptedClient, HandshakeQueue, is_abandoned
-from splitcast.http.limits import MAX_TLS_CONNECTIONS, ApiCounters, reserve_descriptors
+from splitcast.http.limits import ApiCounters, ConnectionLimiter, reserve_descriptors
+from splitcast.http.server_table import ServerTable
 
 LISTEN_BACKLOG = 4096
 ACCEPT_BATCH_SIZE = 128
@@ -20,78 +28,138 @@ ACCEPT_RETRY_DELAY_S = 1.0
 # megabytes for each client that does not read.
 SOCKET_BUFFER_BYTES = 64 * 1024
 RESPONSES_PER_HANDSHAKE = 256  # on a saturated site
+# By which a process may have more connections than the one with the fewest.
+MAX_EXCESS_COUNT, MAX_EXCESS_FRACTION = 2, 1 / 32
+DEFERRAL_S, MAX_DEFERRAL_S = 0.001, 0.05
+# A full process still takes this many connections a second, and answers one request on each. So
+# posts and health checks get in, and the handshakes of refused clients cost no more than that.
+MAX_OVERFLOW_COUNT, MAX_OVERFLOW_COUNT_PER_HOST = 200, 50
+_RESET_ON_CLOSE = struct.pack("ii", 1, 0)  # struct linger
 
 logger = logging.getLogger(__name__)
 
 
+def open_listening_socket(host: str, port: int, is_tls: bool) -> socket.socket:
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    listening_socket = socket.create_server((host, port), family=family, backlog=LISTEN_BACKLOG)
+    # Accepted sockets inherit these options.
+    listening_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SOCKET_BUFFER_BYTES)
+    listening_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, SOCKET_BUFFER_BYTES)
+    listening_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    if is_tls:  # the ServerHello then carries the acknowledgment, which saves a packet
+        listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0)
+    return listening_socket
+
+
 class Listener:
-    """Owns the listening socket, and each accepted socket until it has a protocol."""
+    """Owns this process's copy of the listening socket, and each client until it has a protocol."""
 
     def __init__(
         self,
-        host: str,
-        port: int,
+        listening_socket: socket.socket,
         create_protocol: Callable[[], asyncio.Protocol],
+        limiter: ConnectionLimiter,
         counters: ApiCounters,
+        table: ServerTable,
         is_tls: bool,
     ) -> None:
-        family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        self._socket = socket.create_server((host, port), family=family, backlog=LISTEN_BACKLOG)
-        # Accepted sockets inherit these options.
-        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SOCKET_BUFFER_BYTES)
-        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, SOCKET_BUFFER_BYTES)
-        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        if is_tls:  # the ServerHello then carries the acknowledgment, which saves a packet
-            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0)
-        self._socket.setblocking(False)
+        self.socket = listening_socket
+        self.socket.setblocking(False)
+        self.on_accepted: Callable[[], object] = lambda: None
         self._create_protocol = create_protocol
-        self._counters = counters
+        self._limiter, self._counters, self._table = limiter, counters, table
         self._is_tls = is_tls
         self._handshakes = HandshakeQueue()
         self._finished_count = 0  # finished connections at the last _start_handshakes
         self._max_pending_count = MAX_PENDING_SOCKETS
         if is_tls:
-            socket_limit = reserve_descriptors(MAX_TLS_CONNECTIONS + LISTEN_BACKLOG)
-            self._max_pending_count += max(socket_limit - MAX_TLS_CONNECTIONS, 0)
+            socket_limit = reserve_descriptors(limiter.max_connections + LISTEN_BACKLOG)
+            self._max_pending_count += socket_limit - limiter.max_connections
+        self._deferral = -inf, 0.0  # the lowest load when this process began to wait, and the time
+        self._overflow_counts: Counter[str] = Counter()  # by host, within one second
+        self._overflow_second = 0
         self._loop = asyncio.get_running_loop()
         self._tasks: set[asyncio.Task[None]] = set()
-        self._start_accepting()
+        self.set_accepting(True)
+
+    def set_accepting(self, is_accepting: bool) -> None:
+        self._is_accepting = is_accepting
+        self._loop.remove_reader(self.socket.fileno())
+        self._resume_accepting()
+        self._share_pending_count()
 
     async def close(self) -> None:
         """Stop accepting, and wait until every accepted socket has its protocol."""
-        self._loop.remove_reader(self._socket.fileno())
-        self._socket.close()
+        self.set_accepting(False)
+        self.socket.close()
         while client := self._handshakes.take_client():
             client.socket.close()
         await asyncio.gather(*self._tasks)
 
-    def _start_accepting(self) -> None:
-        if self._socket.fileno() >= 0:
-            self._loop.add_reader(self._socket.fileno(), self._accept_connections)
+    def get_pending_count(self) -> int:
+        return len(self._tasks) + self._handshakes.client_count
+
+    def _share_pending_count(self) -> None:
+        count = self.get_pending_count() if self._is_accepting else inf
+        self._table.pending_counts[self._table.server_index] = count
+
+    def _pause_accepting(self, duration_s: float) -> None:
+        self._loop.remove_reader(self.socket.fileno())
+        self._loop.call_later(duration_s, self._resume_accepting)
+
+    def _resume_accepting(self) -> None:
+        if self._is_accepting:
+            self._loop.add_reader(self.socket.fileno(), self._accept_connections)
+
+    def _get_share(self) -> int:
+        """Return how many connections this process should accept now."""
+        loads = self._table.list_loads()
+        own_load, loads[self._table.server_index] = loads[self._table.server_index], inf
+        lowest_load, now = min(loads), monotonic()
+        share = lowest_load * (1 + MAX_EXCESS_FRACTION) + MAX_EXCESS_COUNT - own_load
+        if share >= 1 or lowest_load != self._deferral[0]:
+            self._deferral = -inf if share >= 1 else lowest_load, now
+        elif now - self._deferral[1] > MAX_DEFERRAL_S:
+            return ACCEPT_BATCH_SIZE  # that process is paused or busy
+        return int(min(max(share, 0), ACCEPT_BATCH_SIZE))
 
     def _accept_connections(self) -> None:
-        pending_count = len(self._tasks) + self._handshakes.client_count
-        for _ in range(min(ACCEPT_BATCH_SIZE, self._max_pending_count - pending_count)):
+        count = min(self._get_share(), self._max_pending_count - self.get_pending_count())
+        if count <= 0:
+            self._pause_accepting(DEFERRAL_S)
+        for _ in range(count):
             try:
-                client_socket, address = self._socket.accept()
+                client_socket, address = self.socket.accept()
             except (BlockingIOError, ConnectionError):
-                return
+                break
             except OSError as error:
                 logger.error("cannot accept API connections", extra={"cause": str(error)})
-                self._loop.remove_reader(self._socket.fileno())
-                self._loop.call_later(ACCEPT_RETRY_DELAY_S, self._start_accepting)
-                return
-            client = AcceptedClient(client_socket, address[0])
-            if not self._is_tls:
-                if is_abandoned(client_socket):
-                    client_socket.close()
-                else:
-                    self._start_connection(client)
-                continue
+                self._pause_accepting(ACCEPT_RETRY_DELAY_S)
+                break
+            self._add_client(AcceptedClient(client_socket, address[0]))
+        self._share_pending_count()
+        self.on_accepted()
+
+    def _add_client(self, client: AcceptedClient) -> None:
+        if self._is_tls and self._limiter.has_room():
             if not self._handshakes.client_count:
                 self._schedule_handshakes()
             self._handshakes.add_client(client)
+        elif is_abandoned(client.socket):
+            client.socket.close()
+        else:
+            self._start_connection(client)
+
+    def _take_overflow(self, host: str) -> bool:
+        counts = self._overflow_counts
+        if (second := int(monotonic())) != self._overflow_second:
+            self._overflow_second = second
+            counts.clear()
+        if counts[host] >= MAX_OVERFLOW_COUNT_PER_HOST or counts.total() >= MAX_OVERFLOW_COUNT:
+            return False
+        counts[host] += 1
+        return True
 
     def _schedule_handshakes(self) -> None:
         self._loop.call_soon(self._start_handshakes, self._counters.get_response_count())
@@ -112,11 +180,21 @@ class Listener:
                 self._start_connection(client)
         if self._handshakes.client_count:
             self._schedule_handshakes()
+        self._share_pending_count()
 
     def _start_connection(self, client: AcceptedClient) -> None:
+        if not (self._limiter.has_room() or self._take_overflow(client.host)):
+            self._counters.aborts_by_reason["refused"] += 1
+            client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+            client.socket.close()
+            return
         task = self._loop.create_task(self._attach_protocol(client))
         self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
+        task.add_done_callback(self._finish_task)
+
+    def _finish_task(self, task: asyncio.Task[None]) -> None:
+        self._tasks.remove(task)
+        self._share_pending_count()
 
     async def _attach_protocol(self, client: AcceptedClient) -> None:
         try:

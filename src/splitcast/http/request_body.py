@@ -16,6 +16,7 @@ class RequestBody:
     def __init__(self) -> None:
         self._file: IO[bytes] = io.BytesIO()
         self._byte_count = 0
+        self._forwarded: object = None
 
     def __len__(self) -> int:
         return self._byte_count
@@ -25,6 +26,14 @@ class RequestBody:
         if self._byte_count <= MAX_COPIED_BYTES:
             return _ForwardedBody, (self.open_stream().read(), self._byte_count)
         return _ForwardedBody, (f"/proc/{os.getpid()}/fd/{self._file.fileno()}", self._byte_count)
+
+    @classmethod
+    def take_over(cls, forwarded: "RequestBody") -> "RequestBody":
+        """Return a body that stays valid after the sending process has released its own."""
+        body = cls()
+        body._file, body._byte_count = forwarded.open_stream(), len(forwarded)
+        body._forwarded = forwarded  # which closes the file when it is released
+        return body
 
     def append_bytes(self, fragment: bytes) -> None:
         try:

@@ -7,6 +7,7 @@ reports them. The head limit therefore counts the bytes fed to the parser, not i
 import re
 from collections.abc import Callable
 from http import HTTPStatus
+from typing import NamedTuple
 
 import httptools
 
@@ -28,10 +29,16 @@ _SINGLETON_HEADERS = frozenset(b"authorization content-type host".split())
 _HOST_PATTERN = re.compile(rb"(\[[\w:.%~-]+\]|[\w.~%!$&'()*+,;=-]*)(:\d*)?")  # RFC 3986, 3.2.2
 
 
+class WaitingClient(NamedTuple):
+    descriptor: int  # of its socket
+    wait_start_time: float  # since when it has awaited the response
+
+
 class Request:
     __slots__ = (
         "arrival_time",
         "body",
+        "get_client",
         "grant",
         "has_waited",
         "headers",
@@ -41,6 +48,7 @@ class Request:
         "method",
         "path",
         "query",
+        "queue_time",
         "raw_bytes",
         "target",
         "was_held",
@@ -61,10 +69,13 @@ class Request:
         self.has_waited = False  # its client may have turned to another replica
         self.was_held = False  # it has waited for a reload of the tokens
         self.job_id = 0  # by which a replica's worker refers to it
-        self.is_abandoned: Callable[[], bool] = bool  # only in the server
+        self.queue_time: float | None = None  # at which it entered its first job queue
+        # These are not sent to another process. Only a request for a change has a client.
+        self.is_abandoned: Callable[[], bool] = bool
+        self.get_client: Callable[[], WaitingClient | None] | None = None
 
     def __getstate__(self) -> tuple[None, dict[str, object]]:
-        names = (name for name in self.__slots__ if name != "is_abandoned")
+        names = (name for name in self.__slots__ if name not in ("is_abandoned", "get_client"))
         return None, {name: getattr(self, name) for name in names}
 
     def get_memory_bytes(self) -> int:

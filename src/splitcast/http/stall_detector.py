@@ -14,6 +14,7 @@ REPLICA_FACTOR = 0.1  # of both, since another replica can confirm a correction 
 class StallDetector:
     def __init__(self, has_replicas: Callable[[], bool]) -> None:
         self.has_replicas = has_replicas
+        self.on_tick: Callable[[], object] = lambda: None  # another timer would cost a wake-up
         self._due_time = self._late_time = math.inf
         self._backlog_end_time = -math.inf  # until which input may stem from the last pause
 
@@ -26,6 +27,7 @@ class StallDetector:
         self._due_time = now + factor * TICK_PERIOD_S
         self._late_time = self._due_time + factor * MIN_STALL_S
         asyncio.get_running_loop().call_later(factor * TICK_PERIOD_S, self.run_tick)
+        self.on_tick()
 
     def has_delayed_request(self, arrival_time: float) -> bool:
         """Return whether a pause ended just before `arrival_time`, or has occurred since."""

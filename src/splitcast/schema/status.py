@@ -100,6 +100,8 @@ class SiteStatus(Struct, kw_only=True):
         dict[str, int], Meta(description="Posted rows rejected, by cause")
     ] = {}
     overwritten_readings: Annotated[int, Meta(description="Stored readings that posts changed")] = 0
+    server_count: Annotated[int, Meta(description="Server processes that answer requests")] = 1
+    open_connections: Annotated[int, Meta(description="API connections of all of them")] = 0
     replication: Annotated[
         ReplicationStatus | None, Meta(description="Roles and lag; null without replicas")
     ] = None

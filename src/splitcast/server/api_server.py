@@ -1,14 +1,18 @@
 """The life cycle of the HTTP API."""
 
 import asyncio
+import socket
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from splitcast.errors import InputError
+from splitcast.http.authentication import TokenVerifier
 from splitcast.http.certificate_expiry import list_expiry_problems
 from splitcast.http.endpoint import Endpoint
 from splitcast.http.limits import ApiCounters, ApiLimits, ConnectionLimiter
-from splitcast.http.listener import Listener
+from splitcast.http.listener import Listener, open_listening_socket
+from splitcast.http.rate_limits import BucketRows, RateBucket
+from splitcast.http.server_table import ServerTable
 from splitcast.http.tls import ServerContexts
 from splitcast.schema.problems import Problem
 from splitcast.server.backend import ServingBackend
@@ -18,47 +22,57 @@ from splitcast.server.router import Router
 
 
 class ApiServer:
-    """Serves one site's API. Call its methods on the event loop, unless they say otherwise."""
+    """Serves a site's API in one process. Call its methods on the loop, unless they say not to."""
 
     def __init__(
         self,
         backend: ServingBackend,
-        worker_endpoints: Sequence[Endpoint],
+        endpoints: Sequence[Endpoint],
+        table: ServerTable,
+        get_bucket_rows: Callable[[], BucketRows],
         limits: ApiLimits | None = None,
     ) -> None:
+        """`get_bucket_rows` returns the rows in `table` of the backend's current named tokens."""
         limits = limits or ApiLimits()
         self.counters = ApiCounters()
-        self._backend = backend
-        self._router = Router(backend, worker_endpoints, self.counters, limits.job_timeout_s)
-        self._limiter = ConnectionLimiter(limits, self.counters)
+        self._backend, self._table, self._get_bucket_rows = backend, table, get_bucket_rows
+        self.router = Router(backend, self.counters, limits.job_timeout_s, self._build_verifier())
+        self.router.add_endpoints(endpoints)
+        self.limiter = ConnectionLimiter(limits, self.counters, table)
         self._tls_contexts = self._load_tls_contexts()
         self._listener: Listener | None = None
 
-    async def start(self) -> None:
-        self._router.stalls.run_tick()
-        settings = self._backend.configuration.settings
+    def start(self, listening_socket: socket.socket | None = None) -> Listener:
+        """Listen on the configured address, or on the main server's `listening_socket`."""
+        settings, is_tls = self._backend.configuration.settings, self._tls_contexts is not None
         try:
-            self._listener = Listener(
-                settings.api_host,
-                settings.api_port,
-                self._create_connection,
-                self.counters,
-                is_tls=self._tls_contexts is not None,
+            listening_socket = listening_socket or open_listening_socket(
+                settings.api_host, settings.api_port, is_tls
             )
         except OSError as error:
             raise InputError(
                 f"cannot listen on api_host {settings.api_host}, api_port {settings.api_port}: "
                 f"{error}"
             ) from error
+        self._listener = Listener(
+            listening_socket,
+            self._create_connection,
+            self.limiter,
+            self.counters,
+            self._table,
+            is_tls,
+        )
+        self.router.stalls.run_tick()
+        return self._listener
 
     def reload(self) -> None:
         """Apply the current tokens to all connections."""
-        self._router.reload_configuration()
+        self.router.reload_configuration(self._build_verifier())
 
     def hold_requests(self, hold: asyncio.Future[None]) -> None:
         """Let requests that need a token wait for `hold`. A signal handler may call it."""
-        self._router.hold = hold
-        self._router.head_cache.discard_responses()
+        self.router.hold = hold
+        self.router.head_cache.discard_responses()
 
     def load_certificate(self) -> None:
         """Read the certificate for new connections, on any thread, or raise InputError."""
@@ -72,13 +86,23 @@ class ApiServer:
     async def stop(self) -> None:
         if self._listener is not None:
             await self._listener.close()
-        self._limiter.abort_connections()
-        self._router.discard_jobs()
+        self.limiter.abort_connections()
+        self.router.discard_jobs()
+
+    def _build_verifier(self) -> TokenVerifier:
+        settings, rows = self._backend.configuration.settings, self._get_bucket_rows()
+        named_tokens = [
+            (name, token, RateBucket(self._table, rows, token))
+            for name, token in settings.named_tokens.items()
+        ]
+        return TokenVerifier(
+            settings.read_tokens, settings.write_tokens, settings.operator_tokens, named_tokens
+        )
 
     def _create_connection(self) -> HttpConnection:
         if self._tls_contexts is None:
-            return HttpConnection(self._router, self._limiter)
-        return HttpsConnection(self._router, self._limiter, self._tls_contexts)
+            return HttpConnection(self.router, self.limiter)
+        return HttpsConnection(self.router, self.limiter, self._tls_contexts)
 
     def _load_tls_contexts(self) -> ServerContexts | None:
         paths = self._backend.configuration.api_tls_files

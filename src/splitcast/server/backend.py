@@ -1,4 +1,4 @@
-"""What the HTTP API needs of a site's server."""
+"""What the HTTP API needs of the process that runs it."""
 
 import asyncio
 from typing import Protocol
@@ -10,7 +10,7 @@ from splitcast.settings.site_configuration import SiteConfiguration
 
 
 class ServingBackend(Protocol):
-    """`SiteServer` implements it. The methods run on the event loop and must not block."""
+    """What every server process needs. The methods run on the event loop and must not block."""
 
     @property
     def configuration(self) -> SiteConfiguration:
@@ -31,6 +31,16 @@ class ServingBackend(Protocol):
     def has_replicas(self) -> bool:
         """Return whether another server can accept the site's posts too."""
 
+    def list_problem_messages(self) -> list[str]:
+        """Return the problems that may explain why no forecast is served."""
+
+    def forward_request(self, request: Request) -> asyncio.Future[bytes]:
+        """Return a future of the result of `answer_worker_request` in the worker."""
+
+
+class SiteBackend(ServingBackend, Protocol):
+    """What only the main server knows. `SiteServer` implements it."""
+
     def is_catching_up(self) -> bool:
         """Return whether a restart of the next replica must wait for this one."""
 
@@ -42,6 +52,3 @@ class ServingBackend(Protocol):
 
     def get_worker_pid(self) -> int | None:
         """Return None while the site has no worker."""
-
-    def forward_request(self, request: Request) -> asyncio.Future[bytes]:
-        """Return a future of the result of `answer_worker_request` in the worker."""

@@ -15,9 +15,13 @@ MAX_HOLD_S = 1.0  # if the disk stalls, requests continue with the previous toke
 
 
 class ConfigurationWatcher:
-    def __init__(self, hold_requests: Callable[[asyncio.Future[None]], None]) -> None:
+    def __init__(
+        self,
+        hold_requests: Callable[[asyncio.Future[None]], None],
+        max_hold_s: float | None = MAX_HOLD_S,
+    ) -> None:
         """A signal handler calls `hold_requests`."""
-        self._hold_requests = hold_requests
+        self._hold_requests, self._max_hold_s = hold_requests, max_hold_s
         self._loop = asyncio.get_running_loop()
         self._files_changed = asyncio.Event()
         self._hold: asyncio.Future[None] | None = None  # for changes that no reload has begun with
@@ -27,10 +31,11 @@ class ConfigurationWatcher:
         # Unlike a handler of the event loop, this one runs before the requests that are ready.
         signal.signal(signal.SIGIO, self._handle_signal)
         signal.siginterrupt(signal.SIGIO, False)
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGIO])
         with watch_directory(directory):
             yield
 
-    async def wait_for_change(self, timeout_s: float) -> Callable[[], None]:
+    async def wait_for_change(self, timeout_s: float | None) -> Callable[[], None]:
         """Return a function to call after the reload, which releases the held requests."""
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
@@ -46,7 +51,8 @@ class ConfigurationWatcher:
             self._loop.call_soon_threadsafe(self._report_change, hold)
 
     def _report_change(self, hold: asyncio.Future[None]) -> None:
-        self._loop.call_later(MAX_HOLD_S, _release_hold, hold)
+        if self._max_hold_s is not None:
+            self._loop.call_later(self._max_hold_s, _release_hold, hold)
         self._files_changed.set()
 
 

@@ -8,6 +8,7 @@ therefore never ages in a queue behind a slow reader or a slow POST.
 import asyncio
 from collections.abc import Iterator
 from functools import partial
+from http import HTTPStatus
 from math import inf
 from os import write
 from time import CLOCK_BOOTTIME, clock_gettime
@@ -19,8 +20,9 @@ from splitcast.http.handshake_queue import has_client_timed_out, is_abandoned, r
 from splitcast.http.iteration_limit import MIN_CONNECTION_COUNT
 from splitcast.http.large_response import LargeResponse
 from splitcast.http.limits import ConnectionLimiter
-from splitcast.http.request_parser import Request, RequestParser
+from splitcast.http.request_parser import Request, RequestParser, WaitingClient
 from splitcast.http.responses import (
+    RETRY_HEADER,
     HttpError,
     add_headers,
     encode_error_response,
@@ -45,8 +47,10 @@ class HttpConnection(asyncio.Protocol):
         "_has_timed_out",
         "_head",
         "_input",
+        "_is_admitted",
         "_is_closing",
         "_is_idle",
+        "_is_last_response",
         "_is_streaming",
         "_is_waiting",
         "_is_write_paused",
@@ -64,6 +68,8 @@ class HttpConnection(asyncio.Protocol):
     def __init__(self, router: Router, limiter: ConnectionLimiter) -> None:
         self.last_request_time = read_monotonic()
         self.is_authenticated = False
+        self._is_admitted = False  # by the limiter, so that it may send further requests
+        self._is_last_response = False
         self._wait_start_time = -inf  # since when the client has awaited the next response
         self._has_timed_out = False  # so the client has given up its pipelined changes too
         self._uses_tls = False
@@ -85,7 +91,7 @@ class HttpConnection(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
         self._descriptor: int = transport.get_extra_info("socket").fileno()
         self._transport.set_write_buffer_limits(high=0)
-        self._limiter.add_connection(self, is_tls=self._uses_tls)
+        self._limiter.add_connection(self)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._discard_input()
@@ -112,9 +118,10 @@ class HttpConnection(asyncio.Protocol):
                 self._update_flow_control()
         elif self._is_closing:
             return
-        elif self._is_idle and (found := self._router.head_cache.find_head(data)) not in (
-            None,
-            head,
+        elif (
+            self._is_idle
+            and (found := self._router.head_cache.find_head(data)) not in (None, head)
+            and self._admit_connection()
         ):
             self._head, self.is_authenticated = found, True
             return HttpConnection.data_received(self, data)
@@ -135,9 +142,20 @@ class HttpConnection(asyncio.Protocol):
     def is_waiting(self) -> bool:
         return self._is_waiting
 
+    def is_in_request(self) -> bool:
+        return not (self._is_idle or self._is_closing)
+
+    def close_after_response(self) -> None:
+        self._is_last_response, self._head = True, None
+
     def abort(self) -> None:
         self._transport.abort()
         self.connection_lost(None)
+
+    def _admit_connection(self) -> bool:
+        """Return whether this authenticated connection may stay open."""
+        self._is_admitted = self._is_admitted or self._limiter.admit_connection(self)
+        return self._is_admitted and not self._is_last_response
 
     def _process_input(self) -> None:
         for _ in range(MAX_OPERATIONS_PER_CALLBACK):
@@ -191,6 +209,12 @@ class HttpConnection(asyncio.Protocol):
         response = self._router.answer_request(request)
         if request.grant is not None:
             self.is_authenticated, self.last_request_time = True, read_monotonic()
+            self._is_last_response = not self._admit_connection()
+            if isinstance(response, EventStream) and not self._is_admitted:
+                message = "the site has its maximum number of connections"
+                response = encode_error_response(
+                    HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
+                )
         if isinstance(response, bytes):
             self._write_response(response, request)
         elif isinstance(response, LargeResponse):
@@ -237,10 +261,15 @@ class HttpConnection(asyncio.Protocol):
         self._update_wait_start_time()
         self._record_timeout()
         request.has_waited |= self._has_timed_out
+        request.get_client = self._get_client
         client_socket = self._transport.get_extra_info("socket")
         if is_rejected := is_abandoned(client_socket, request.has_waited):
             self._write_response(encode_error_response(AbandonedRequestError()), request)
         return is_rejected
+
+    def _get_client(self) -> WaitingClient | None:
+        is_open = not self._transport.is_closing()
+        return WaitingClient(self._descriptor, self._wait_start_time) if is_open else None
 
     def _is_job_abandoned(self, response: asyncio.Future[bytes]) -> bool:
         return response.done() or self._transport.is_closing() or self._has_client_timed_out()
@@ -281,7 +310,7 @@ class HttpConnection(asyncio.Protocol):
         if request.method == b"HEAD":
             response = remove_body(response)
         headers = self._router.get_response_headers(request)
-        if request.keep_alive:
+        if request.keep_alive and not self._is_last_response:
             self._write_data(add_headers(response, headers))
             return
         # close() with unread input sends a reset, which can destroy the response. Instead,

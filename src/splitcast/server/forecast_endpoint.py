@@ -18,7 +18,6 @@ from splitcast.server.backend import ServingBackend
 from splitcast.server.forecast_encoding import ForecastEncoder, Selection, encode_not_modified
 from splitcast.server.forecast_formats import ResponseLayout
 from splitcast.server.forecast_stream import UNAVAILABLE, EventStream
-from splitcast.server.site_endpoints import Probe
 
 UNAVAILABLE_RESPONSE_TTL_S = 0.25  # its cause comes from the status, which is costly to build
 MAX_INLINE_BLOCK_COUNT = 16  # that a request renders itself; for more, it waits for a task
@@ -28,7 +27,7 @@ _NOT_SERVING = "The site is recovering and serves no forecasts"
 
 
 class ForecastService:
-    """Handles /v1/forecast, its stream and /readyz, and owns their `ForecastEncoder`."""
+    """Handles /v1/forecast and its stream, and owns their `ForecastEncoder`."""
 
     def __init__(self, backend: ServingBackend, authorize: Callable[[Request], Grant]) -> None:
         self.encoder = ForecastEncoder(backend.configuration.manifest)
@@ -85,25 +84,6 @@ class ForecastService:
             source.get_version(forecast)  # an unknown detector is a 400, and not an event
         return EventStream(partial(self._authorize, call.request), source, min_interval_s)
 
-    def get_readiness(self, call: ServerCall) -> object:
-        if (forecast := self._backend.get_forecast()) is None:
-            if (future := self._backend.wait_for_forecast()) is not None:
-                return Retry(future)
-            message = "the site is not serving forecasts; /v1/status has the cause"
-            raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
-        if self._backend.is_forecast_outdated():
-            message = "the forecast's origin is two intervals old, because no worker renews it"
-            raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
-        if self._backend.is_catching_up():
-            message = "this replica has not caught up with the trainer since its start"
-            raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
-        summary = forecast.content.summary
-        lacks_readings = summary.latest_reading is None or not summary.has_values
-        if lacks_readings and call.get_parameters().get("exclude") != "readings":
-            message = "the site has no readings to forecast from; import or post some"
-            raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
-        return Probe("ready")
-
     def build_endpoints(self) -> list[Endpoint]:
         return [
             Endpoint(
@@ -131,24 +111,13 @@ class ForecastService:
                 other_response_types=("text/event-stream",),
                 other_statuses={400: _INVALID_QUERY},
             ),
-            Endpoint(
-                path="/readyz",
-                permission=None,
-                handler=self.get_readiness,
-                summary="The site serves forecasts",
-                query=forecast_schema.ReadinessQuery,
-                response=Probe,
-                other_statuses={
-                    503: f"{_NOT_SERVING}, has no readings, or its forecast is outdated",
-                },
-            ),
         ]
 
     def answer_without_forecast(self) -> bytes | Retry:
         if (future := self._backend.wait_for_forecast()) is not None:
             return Retry(future)
         if monotonic() >= self._unavailable_expiry:
-            causes = "; ".join(self._backend.get_status().problems) or "no step is saved yet"
+            causes = "; ".join(self._backend.list_problem_messages()) or "see /v1/status"
             message = f"the site is not serving forecasts: {causes}"
             error = HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
             self._unavailable_response = encode_error_response(error)

@@ -14,6 +14,7 @@ from splitcast.schema.forecast_schema import Mode
 from splitcast.schema.quantities import HORIZONS_MIN
 from splitcast.schema.replication_status import ReplicationStatus
 from splitcast.schema.status import NeighborStatus, SiteStatus
+from splitcast.server.site_endpoints import ServerUsage
 
 _CONTENT_TYPE = b"text/plain; version=0.0.4; charset=utf-8"
 _NEIGHBOR_METRICS: dict[str, tuple[str, Callable[[NeighborStatus], float | None]]] = {
@@ -28,10 +29,10 @@ _Labels = TypeVar("_Labels", bound=tuple[str, ...])
 
 
 def encode_metrics_response(
-    status: SiteStatus, counters: ApiCounters, worker_pid: int | None, step_period_s: float
+    status: SiteStatus, usage: ServerUsage, worker_pid: int | None, step_period_s: float
 ) -> bytes:
     registry = CollectorRegistry()
-    registry.register(_StatusCollector(status, counters))
+    registry.register(_StatusCollector(status, usage))
     gauge = Gauge("splitcast_step_period_seconds", "Time between steps", registry=registry)
     gauge.set(step_period_s)
     ProcessCollector(registry=registry)
@@ -41,22 +42,25 @@ def encode_metrics_response(
 
 
 class _StatusCollector(Collector):
-    def __init__(self, status: SiteStatus, counters: ApiCounters) -> None:
+    def __init__(self, status: SiteStatus, usage: ServerUsage) -> None:
         self._status = status
-        self._counters = counters
+        self._usage = usage
 
     def collect(self) -> Iterable[Metric]:
         yield from _collect_site_metrics(self._status)
         yield from _collect_neighbor_metrics(self._status)
         if self._status.replication:
             yield from _collect_replica_metrics(self._status.replication)
-        yield from _collect_http_metrics(self._counters)
+        yield from _collect_http_metrics(self._usage.counters)
+        cpu_time = {(): self._usage.cpu_time_s}
+        yield _build_metric("server_cpu_seconds_total", "Of all server processes", [], cpu_time)
 
 
 def _collect_site_metrics(status: SiteStatus) -> Iterator[Metric]:
     for name, documentation, value in [
         ("serving", "1 if forecasts are served", status.serving),
         ("problems", "Problems listed by /v1/status", len(status.problems)),
+        ("servers", "Server processes", status.server_count),
         ("step", "Last saved step", status.step),
         ("clock_step", "Current step of the region clock", status.clock_step),
         ("updates_total", "Saved optimizer updates", status.update_count),
@@ -121,13 +125,12 @@ def _collect_replica_metrics(status: ReplicationStatus) -> Iterator[Metric]:
 
 
 def _collect_http_metrics(counters: ApiCounters) -> Iterator[Metric]:
-    # The event loop updates the counters concurrently; dict() copies atomically.
     # An alert sees the first 507 only as an increase from 0.
     counts = {507: 0} | dict(counters.responses_by_status)
     counts[200] = counts.get(200, 0) + counters.cached_request_count
     responses = {(str(code),): count for code, count in counts.items()}
     yield _build_metric("http_responses_total", "HTTP responses", ["code"], responses)
-    aborts = {(reason,): count for reason, count in dict(counters.aborts_by_reason).items()}
+    aborts = {(reason,): count for reason, count in counters.aborts_by_reason.items()}
     yield _build_metric("http_aborts_total", "Connections aborted at a limit", ["reason"], aborts)
     connections = {(): counters.open_connections}
     yield _build_metric("http_connections", "Open API connections", [], connections)

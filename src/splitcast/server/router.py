@@ -28,13 +28,15 @@ from splitcast.server.backend import ServingBackend
 from splitcast.server.forecast_endpoint import ForecastService
 from splitcast.server.forecast_stream import EventStream, StreamHub
 from splitcast.server.head_cache import HeadCache
-from splitcast.server.site_endpoints import build_site_endpoints
+from splitcast.server.site_endpoints import LIVENESS_ENDPOINT
 from splitcast.server.static_files import build_not_found_error, read_static_response
+from splitcast.system.clocks import read_monotonic
 
 ASSUMED_GZIP_RATIO = 20
 MAX_LIVE_BODY_BYTES = 1 << 20  # a larger body has its own queue, so that the live feed never waits
 BULK_TIMEOUT_FACTOR = 12
 MAX_CONCURRENT_POSTS = 8  # on a replicated site, each waits for a round trip
+MAX_CONCURRENT_MAIN_REQUESTS = 8  # of one extra server
 RATE_ERROR_DELAY_S = 0.25  # a 429 costs as much as a forecast, so a prompt one would limit nothing
 DIAGNOSTIC_PATHS = (b"/v1/status", b"/metrics")
 
@@ -42,20 +44,24 @@ Response = bytes | LargeResponse | asyncio.Future[bytes] | Retry | EventStream
 
 
 class Router:
-    """Answers the forecast, status and file endpoints, and queues the others for the worker."""
+    """Answers the endpoints of this process, and queues the others for the worker.
+
+    In an extra server, the backend passes those to the main server, whose router queues them again.
+    """
 
     def __init__(
         self,
         backend: ServingBackend,
-        worker_endpoints: Sequence[Endpoint],
         counters: ApiCounters,
         job_timeout_s: float,
+        verifier: TokenVerifier,
     ) -> None:
         self.counters = counters
         self.hold: asyncio.Future[None] | None = None  # done once changed tokens have been read
         self._backend = backend
         self._queues = {
             "server": JobQueue("server", job_timeout_s),
+            "main": JobQueue("main server", job_timeout_s, MAX_CONCURRENT_MAIN_REQUESTS),
             "query": JobQueue("query", job_timeout_s),
             "export": JobQueue("export", BULK_TIMEOUT_FACTOR * job_timeout_s),
             "ingest": JobQueue("ingest", job_timeout_s, MAX_CONCURRENT_POSTS),
@@ -66,26 +72,21 @@ class Router:
         self._forecasts = ForecastService(backend, partial(self._verify_token, "read"))
         self.stalls = StallDetector(backend.has_replicas)
         self.head_cache = HeadCache(backend, self._forecasts, counters)
-        self.endpoints = self._forecasts.build_endpoints()
-        self.endpoints += [*worker_endpoints, *build_site_endpoints(backend, counters)]
+        self.endpoints: list[Endpoint] = []  # those of the OpenAPI document
         self._routes: dict[bytes, dict[bytes, Endpoint]] = {}  # by path and method
-        for endpoint in (*self.endpoints, *self._build_file_endpoints()):
-            methods = self._routes.setdefault(endpoint.path.encode(), {})
-            methods[endpoint.method.encode()] = endpoint
-            if endpoint.method == "GET":
-                methods[b"HEAD"] = endpoint
+        self.file_endpoints = self._build_file_endpoints()
+        self._add_routes(self.file_endpoints)
+        self.add_endpoints([*self._forecasts.build_endpoints(), LIVENESS_ENDPOINT])
         self._openapi_response = b""
-        self.reload_configuration()
+        self.reload_configuration(verifier)
 
-    def reload_configuration(self) -> None:
-        settings = self._backend.configuration.settings
-        self._verifier = TokenVerifier(
-            settings.read_tokens,
-            settings.write_tokens,
-            settings.operator_tokens,
-            settings.named_tokens,
-        )
-        self._cors_origins = frozenset(settings.cors_origins)
+    def add_endpoints(self, endpoints: Sequence[Endpoint]) -> None:
+        self.endpoints += endpoints
+        self._add_routes(endpoints)
+
+    def reload_configuration(self, verifier: TokenVerifier) -> None:
+        self._verifier = verifier
+        self._cors_origins = frozenset(self._backend.configuration.settings.cors_origins)
         self._forecasts.reload_manifest()
         self.head_cache.clear()
         self.streams.reload_configuration()
@@ -110,7 +111,7 @@ class Router:
                 if future := self._backend.wait_for_access():
                     return Retry(future)
                 raise _build_access_error()
-            endpoint = self._authorize_request(request)
+            self._authorize_request(request)
             is_held = request.path in DIAGNOSTIC_PATHS and self._backend.get_forecast() is None
             if is_held and (future := self._backend.wait_for_forecast()):  # the step is changing
                 return Retry(future)
@@ -118,15 +119,20 @@ class Router:
                 return _delay_response(encode_error_response(request.grant.build_rate_error()))
             if request.path == b"/v1/forecast" and not hold:
                 self.head_cache.add_request(request, self.get_response_headers(request))
-            if endpoint.thread != "loop":
-                return self._submit_job(endpoint, request)
-            result = endpoint.handler(ServerCall(request))
-            if isinstance(result, Retry) and request.grant:
+            response = self.run_endpoint(request)
+            if isinstance(response, Retry) and request.grant:
                 request.grant.return_request()
-            is_response = isinstance(result, (LargeResponse, Retry, EventStream))
-            return cast(Response, result) if is_response else encode_result(result)
+            return response
         except Exception as error:
             return encode_error_response(error)
+
+    def run_endpoint(self, request: Request) -> Response:
+        """Answer an authorized `request`, or raise its error."""
+        if (endpoint := self._find_endpoint(request)).thread != "loop":
+            return self._submit_job(endpoint, request)
+        result = endpoint.handler(ServerCall(request))
+        is_response = isinstance(result, (LargeResponse, Retry, EventStream))
+        return cast(Response, result) if is_response else encode_result(result)
 
     def admit_body(self, request: Request) -> None:
         """Raise HttpError unless the request's head permits it to send a body."""
@@ -145,6 +151,13 @@ class Router:
             message = "the only supported Content-Encoding is gzip, for POST /v1/readings"
             raise HttpError(HTTPStatus.UNSUPPORTED_MEDIA_TYPE, message)
 
+    def _add_routes(self, endpoints: Sequence[Endpoint]) -> None:
+        for endpoint in endpoints:
+            methods = self._routes.setdefault(endpoint.path.encode(), {})
+            methods[endpoint.method.encode()] = endpoint
+            if endpoint.method == "GET":
+                methods[b"HEAD"] = endpoint
+
     def _get_pending_hold(self) -> asyncio.Future[None] | None:
         return self.hold if self.hold and not self.hold.done() else None
 
@@ -162,10 +175,9 @@ class Router:
             raise HttpError(HTTPStatus.METHOD_NOT_ALLOWED, message, b"Allow: %b\r\n" % allowed)
         return endpoint
 
-    def _authorize_request(self, request: Request) -> Endpoint:
-        if (endpoint := self._find_endpoint(request)).permission is not None:
-            request.grant = self._verify_token(endpoint.permission, request)
-        return endpoint
+    def _authorize_request(self, request: Request) -> None:
+        if (permission := self._find_endpoint(request).permission) is not None:
+            request.grant = self._verify_token(permission, request)
 
     def _verify_token(self, permission: Permission, request: Request) -> Grant:
         header = request.headers.get(b"authorization", b"")
@@ -186,7 +198,10 @@ class Router:
         is_export = request.path == b"/v1/archive" and b"format=csv" in request.query.split(b"&")
         queue = self._queues["export" if is_export else "bulk" if is_bulk else endpoint.thread]
         client = request.headers.get(b"authorization") if request.grant else None
-        return queue.submit_job(start_job, request.get_memory_bytes(), client)
+        now = read_monotonic()
+        request.queue_time = request.queue_time or now
+        elapsed_s = now - request.queue_time
+        return queue.submit_job(start_job, request.get_memory_bytes(), client, elapsed_s)
 
     def _build_file_endpoints(self) -> list[Endpoint]:
         readers = {"/": read_static_response, "/openapi.json": self._get_openapi_document}

@@ -1,4 +1,4 @@
-"""A site's server: the API's backend. It runs no model and never waits for its worker."""
+"""The backend of a site's main server. It runs no model and never waits for its worker."""
 
 import asyncio
 import logging
@@ -36,7 +36,7 @@ logger = logging.getLogger(__name__)
 
 
 class SiteServer(ServerInterface):
-    """The `ServingBackend` of a running site, and the target of its worker's calls."""
+    """The `SiteBackend` of a running site, and the target of its worker's calls."""
 
     def __init__(
         self,
@@ -50,6 +50,7 @@ class SiteServer(ServerInterface):
         self.worker_error: SplitcastError | OSError | None = None  # that ended the last worker
         self.on_reconfigured: Callable[[], object] = lambda: None
         self.list_api_problems: Callable[[], list[Problem]] = list
+        self.add_server_counts: Callable[[SiteStatus], object] = lambda _: None
         self.stop_requested = asyncio.Event()
         self.thread_error: SplitcastError | None = None
         self.loader = ConfigurationLoader(configuration_version)
@@ -116,9 +117,13 @@ class SiteServer(ServerInterface):
                     neighbor.connection = "unreachable"
         self._posts.add_post_counters(status)
         status.add_problems([*self._failures.values(), *self._list_worker_problems()])
+        self.add_server_counts(status)
         status.add_problems(self.list_api_problems())
         status.problem_details = self._clock.add_start_times(status.problem_details, status.origin)
         return status
+
+    def list_problem_messages(self) -> list[str]:
+        return self.get_status().problems or ["no step is saved yet"]
 
     def get_worker_pid(self) -> int | None:
         return self._supervisor.pid

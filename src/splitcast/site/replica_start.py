@@ -47,6 +47,7 @@ class ReplicaStarter:
                 supervisor.is_worker_starved,
                 site.get_status,
             )
+            site.on_reconfigured()  # every server process must now read the leases
             site.channel.add_target(self._replica)
             self._replica.start_threads(partial(start_thread, site.stop_after_failure))
         self._replica.attach_worker(stores)

@@ -13,9 +13,9 @@ import uvloop
 from splitcast.engine.model_settings import parse_model_settings
 from splitcast.errors import SplitcastError
 from splitcast.release import pin_release
-from splitcast.server.api_server import ApiServer
 from splitcast.server.configuration_loader import load_documents
 from splitcast.server.configuration_watcher import ConfigurationWatcher
+from splitcast.server.server_pool import ServerPool
 from splitcast.server.site_server import SiteServer
 from splitcast.server.worker_supervisor import WorkerSupervisor
 from splitcast.settings.replica_settings import read_replica_settings
@@ -24,6 +24,7 @@ from splitcast.settings.site_configuration import (
     get_configuration_version,
     load_site_configuration,
 )
+from splitcast.site.extra_server_main import run_extra_server_process
 from splitcast.site.membership import MembershipService
 from splitcast.site.replica_start import ReplicaStarter
 from splitcast.site.worker_main import run_worker_process
@@ -48,8 +49,10 @@ def preload_release() -> None:
     pin_release()
 
 
-def run_site_process(directory: Path, colocated_count: int | None = None) -> None:
-    """Run the site in `directory` until SIGINT or SIGTERM."""
+def run_site_process(
+    directory: Path, colocated_count: int | None = None, server_count: int | None = None
+) -> None:
+    """Run the site in `directory` until SIGINT or SIGTERM. `ServerPool` explains the count."""
     configure_process()
     preload_release()
     with lock_site_directory(directory, LOCK_TIMEOUT_S) as lock_descriptor:
@@ -64,7 +67,11 @@ def run_site_process(directory: Path, colocated_count: int | None = None) -> Non
         priority = select_worker_priority(colocated_count)
         supervisor = WorkerSupervisor(directory, priority, lock_descriptor, run_worker_process)
         configure_logging()
-        uvloop.run(_serve_site(configuration, version, supervisor, start_time))
+        uvloop.run(
+            _serve_site(
+                configuration, version, supervisor, start_time, lock_descriptor, server_count
+            )
+        )
 
 
 async def _serve_site(
@@ -72,14 +79,17 @@ async def _serve_site(
     configuration_version: Hashable,
     supervisor: WorkerSupervisor,
     start_time: float,
+    lock_descriptor: int,
+    server_count: int | None,
 ) -> None:
     site = SiteServer(configuration, configuration_version, supervisor)
     site.channel.add_target(ReplicaStarter(site, supervisor, start_time))
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         site.channel.loop.add_signal_handler(signal_number, site.stop_requested.set)
-    api = ApiServer(site, WORKER_ENDPOINTS)
-    site.on_reconfigured = api.reload
-    membership = MembershipService(site)
+    pool = ServerPool(
+        site, WORKER_ENDPOINTS, run_extra_server_process, lock_descriptor, server_count
+    )
+    api, membership = pool.api, MembershipService(site)
     site.list_api_problems = lambda: [*api.list_problems(), *membership.list_problems()]
     site.loader.load_certificate = api.load_certificate
     prioritize_serving_thread()
@@ -89,11 +99,11 @@ async def _serve_site(
         for coroutine in (
             site.stop_requested.wait(),
             _keep_worker_running(site, supervisor),
-            _run_api(site, api, membership),
+            _run_api(site, pool, membership),
         )
     ]
     finished_tasks, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-    await api.stop()
+    await pool.stop_servers()
     await site.source.flush_stores()
     for task in tasks:
         task.cancel()
@@ -113,13 +123,13 @@ async def _keep_worker_running(site: SiteServer, supervisor: WorkerSupervisor) -
     await supervisor.run_successors(site.channel, exit_status)
 
 
-async def _run_api(site: SiteServer, api: ApiServer, membership: MembershipService) -> None:
+async def _run_api(site: SiteServer, pool: ServerPool, membership: MembershipService) -> None:
     """Listen once the worker has loaded the stores, and then follow the configuration."""
-    watcher = ConfigurationWatcher(api.hold_requests)
+    watcher = ConfigurationWatcher(pool.api.hold_requests)
     with watcher.watch_files(site.configuration.directory):
         await site.worker_started.wait()
         await site.reload_configuration()
-        await api.start()
+        pool.start_servers()
         logger.info("site started", extra={"site_id": site.configuration.site_id})
         while True:
             membership.notice_configuration()

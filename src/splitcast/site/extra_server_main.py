@@ -1,0 +1,23 @@
+"""An extra server process, which the main server starts when the site's load needs it."""
+
+import gc
+
+import uvloop
+from setproctitle import setproctitle
+
+from splitcast.server.extra_server import ExtraServer
+from splitcast.server.server_interfaces import ExtraServerArguments
+from splitcast.system.logs import configure_logging
+from splitcast.system.priority import prioritize_serving_thread
+from splitcast.worker.endpoints.routes import WORKER_ENDPOINTS
+
+
+def run_extra_server_process(arguments: ExtraServerArguments) -> None:
+    async def serve_api() -> None:
+        await ExtraServer(arguments, WORKER_ENDPOINTS).run_server()
+
+    setproctitle(f"splitcast server {arguments.server_index} {arguments.directory}")
+    configure_logging()
+    prioritize_serving_thread()
+    gc.freeze()
+    uvloop.new_event_loop().run_until_complete(serve_api())

@@ -1,0 +1,242 @@
+"""A site with several server processes keeps its promises across all of them."""
+
+import os
+import re
+import signal
+import socket
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from urllib.parse import urlsplit
+
+import psutil
+import pytest
+
+from splitcast.cluster.inventory import build_inventory
+from splitcast.http.limits import reserve_descriptors
+from splitcast.server.server_count import CONNECTIONS_PER_SERVER
+from tests.support.cluster import (
+    create_two_site_region,
+    get_json,
+    run_command,
+    send_request,
+    start_command,
+    wait_until,
+    wait_until_mode,
+)
+from tests.support.replicas import export_readings, run_site, wait_for_roles
+from tests.support.servers import connect_to_servers, list_servers
+
+SERVER_COUNT = 3
+
+
+@pytest.fixture
+def stack():
+    with ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture(scope="module")
+def running_site(tmp_path_factory):
+    region = create_two_site_region(tmp_path_factory.mktemp("region"), "--https")
+    site = build_inventory(region)[0]
+    with start_command("site", "run", site.directory, "--servers", SERVER_COUNT) as process:
+        wait_until_mode(site, "local_only")
+        yield site, process.pid
+
+
+@pytest.fixture
+def clients(running_site, stack):
+    return connect_to_servers(*running_site, SERVER_COUNT, stack)
+
+
+def build_post(timestamp, flow, row_count=1):
+    return {"readings": row_count * [{"timestamp": timestamp, "detector_id": "a0", "flow": flow}]}
+
+
+def get_stored_flow(site, timestamp):
+    prefix = time.strftime("%Y-%m-%dT%H:%M:%SZ,a0,", time.gmtime(timestamp))
+    (row,) = (row for row in export_readings(site).splitlines() if row.startswith(prefix))
+    return float(row.split(",")[2])
+
+
+def add_token(site, name, rate):
+    output = run_command("site", "add-token", site.directory, name, "--rate", rate).stdout
+    return re.search(r"[0-9a-f]{32}", output)[0]
+
+
+@contextmanager
+def poll_servers(clients, token=None):
+    """Yield the growing list of each request's send time, receive time and response."""
+    answers, stop_event = [], threading.Event()
+
+    def poll_server(client):
+        while not stop_event.wait(0.002):
+            send_time = time.monotonic()
+            response = client.send_request("/v1/forecast?detectors=a0", token=token)
+            answers.append((send_time, time.monotonic(), response))
+
+    with ThreadPoolExecutor(len(clients)) as executor:
+        futures = [executor.submit(poll_server, client) for client in clients]
+        try:
+            yield answers
+        finally:
+            stop_event.set()
+    for future in futures:
+        future.result()
+
+
+def list_steps(answers):
+    return [
+        (sent, received, response.json()["step"])
+        for sent, received, response in list(answers)
+        if response.status == 200
+    ]
+
+
+def wait_for_new_steps(answers, count):
+    start = len(answers)
+    wait_until(lambda: len({step for _, _, step in list_steps(answers[start:])}) > count)
+
+
+def assert_steps_never_decrease(answers):
+    events = [
+        ((sent, 0, step), (received, 1, step)) for sent, received, step in list_steps(answers)
+    ]
+    highest_step = 0
+    for _, is_receipt, step in sorted(event for pair in events for event in pair):
+        assert is_receipt or step >= highest_step
+        highest_step = max(highest_step, step) if is_receipt else highest_step
+
+
+def assert_revocation_holds(site, clients):
+    """From the first refusal on, and from the end of the command on, no server accepts it."""
+    token = add_token(site, "revoked", 100_000)
+    for client in clients:
+        assert client.send_request("/v1/forecast", token=token).status in (200, 503)
+    with poll_servers(clients, token) as answers:
+        run_command("site", "revoke-token", site.directory, "revoked")
+        revocation_time, count = time.monotonic(), len(answers)
+        wait_until(lambda: sum(each.status == 401 for *_, each in answers[count:]) > 30)
+    refusal_time = min(received for _, received, response in answers if response.status == 401)
+    last_acceptance_time = max(sent for sent, _, _ in list_steps(answers))
+    assert last_acceptance_time < min(revocation_time, refusal_time)
+
+
+def count_responses(client):
+    metrics = client.send_request("/metrics").body.decode()
+    assert f"splitcast_servers {SERVER_COUNT}.0" in metrics
+    return float(re.search(r'http_responses_total{code="200"} (\S+)', metrics)[1])
+
+
+def test_every_server_stores_posts_answers_queries_and_is_counted(running_site, clients):
+    site, timestamp = running_site[0], int(time.time()) // 60 * 60 - 600
+    for flow, client in enumerate(clients, 101):
+        row_count = 25_000 if client is clients[-1] else 1  # over 1 MB, so it is passed as a file
+        assert (
+            client.send_request("/v1/readings", build_post(timestamp, flow, row_count)).status
+            == 200
+        )
+        assert get_stored_flow(site, timestamp) == flow
+        for path in ("/v1/detectors", "/readyz"):
+            assert client.send_request(path).status == 200
+        for path in ("/openapi.json", "/", "/dashboard/site.js"):
+            assert client.send_request(path).body == clients[0].send_request(path).body
+        assert client.send_request("/v1/status").json()["open_connections"] >= SERVER_COUNT
+    first_count = count_responses(clients[1])
+    for client in 5 * clients:
+        assert client.send_request("/v1/forecast").status == 200
+    assert count_responses(clients[2]) == first_count + 1 + 5 * SERVER_COUNT
+
+
+def test_revoked_token_and_rate_limit_hold_across_the_servers(running_site, clients):
+    site = running_site[0]
+    assert_revocation_holds(site, clients)
+    token = add_token(site, "slow", 0.001)
+    statuses = [client.send_request("/v1/forecast", token=token).status for client in clients[::-1]]
+    assert statuses == [200] + [429] * (SERVER_COUNT - 1)
+
+
+def test_killed_server_fails_only_its_connections_and_is_replaced(running_site, clients, stack):
+    *survivors, victim = clients
+    first_count = count_responses(victim)
+    with poll_servers(survivors) as answers:
+        victim.process.kill()
+        with pytest.raises(OSError):
+            wait_until(lambda: not victim.process.is_running())
+            victim.send_request("/healthz")
+        replacements = connect_to_servers(*running_site, SERVER_COUNT, stack)
+        with poll_servers(replacements) as later_answers:
+            wait_for_new_steps(later_answers, 2)
+    assert {response.status for *_, response in answers + later_answers} == {200}
+    assert_steps_never_decrease(answers + later_answers)
+    assert count_responses(survivors[0]) > first_count
+
+
+def test_paused_main_server_stores_no_post_that_its_client_has_given_up(running_site, clients):
+    (main, first, second), timestamp = clients, int(time.time()) // 60 * 60 - 1200
+
+    def count_overwrites():
+        return main.send_request("/v1/status").json()["overwritten_readings"]
+
+    assert main.send_request("/v1/readings", build_post(timestamp, 200)).status == 200
+    overwrite_count = count_overwrites()
+    main.process.suspend()
+    try:
+        first.start_request("/v1/readings", build_post(timestamp, 201))
+        assert first.connection.getresponse().status == 503
+        assert second.send_request("/v1/forecast").status == 200
+    finally:
+        main.process.resume()
+    assert second.send_request("/v1/readings", build_post(timestamp, 202)).status == 200
+    assert get_stored_flow(running_site[0], timestamp) == 202
+    assert count_overwrites() == overwrite_count + 1
+
+
+def test_many_connections_add_a_server_and_killing_the_site_ends_it(tmp_path, stack):
+    site = build_inventory(create_two_site_region(tmp_path))[0]
+    process = stack.enter_context(start_command("site", "run", site.directory))
+    wait_until_mode(site, "local_only")
+    assert len(list_servers(process.pid)) == get_json(site, "/v1/status")["server_count"] == 1
+    connection_count = reserve_descriptors(CONNECTIONS_PER_SERVER + 100)
+    for _ in range(connection_count):
+        stack.enter_context(socket.create_connection(("127.0.0.1", urlsplit(site.url).port)))
+    has_need = connection_count > CONNECTIONS_PER_SERVER and len(os.sched_getaffinity(0)) > 1
+    wait_until(lambda: get_json(site, "/v1/status")["server_count"] >= 1 + has_need)
+    assert send_request(site, "/v1/forecast").status == 200
+    children = psutil.Process(process.pid).children()
+    process.kill()
+    wait_until(lambda: all(map(has_ended, children)))
+
+
+def has_ended(process):
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
+
+
+def test_leases_and_revocations_hold_across_the_servers_of_replicas(tmp_path, stack, monkeypatch):
+    monkeypatch.setenv("SPLITCAST_SERVERS", "2")
+    site = stack.enter_context(run_site(tmp_path, 3))
+    trainer, followers = wait_for_roles(site.replicas)
+    mains, extras = zip(
+        *(connect_to_servers(each, site.get_pid(each), 2, stack) for each in (trainer, *followers)),
+        strict=True,
+    )
+    timestamp = int(time.time()) // 60 * 60 - 600
+    for flow, client in enumerate(extras, 101):
+        post = build_post(timestamp, flow)
+        wait_until(lambda c=client, p=post: c.send_request("/v1/readings", p).status == 200)
+    wait_until(lambda: get_stored_flow(trainer, timestamp) == 103)
+    assert_revocation_holds(trainer, [*mains, *extras])
+    with poll_servers([*mains[1:], *extras]) as answers:
+        wait_for_new_steps(answers, 2)
+        mains[0].process.send_signal(signal.SIGSTOP)  # its extra server must stop with the lease
+        try:
+            wait_for_new_steps(answers, 3)
+        finally:
+            mains[0].process.resume()
+        wait_for_new_steps(answers, 2)
+    assert_steps_never_decrease(answers)
