@@ -1,4 +1,4 @@
-"""Signals and limits for a whole site: its server, which has the site's pid, and its worker."""
+"""Signals and limits for a whole site: its main server, which has its pid, and its children."""
 
 import os
 import time
@@ -16,6 +16,12 @@ def list_descendants(pid: int) -> list[psutil.Process]:
         for child_pid in map(int, file.read().split()):
             descendants += [psutil.Process(child_pid), *list_descendants(child_pid)]
     return descendants
+
+
+def is_extra_server(process: psutil.Process) -> bool:
+    with suppress(psutil.NoSuchProcess):
+        return " ".join(process.cmdline()).startswith("splitcast server")
+    return False
 
 
 def signal_site(pid: int, signal_number: int) -> None:

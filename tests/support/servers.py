@@ -7,6 +7,7 @@ from urllib.parse import urlsplit
 import psutil
 
 from tests.support.cluster import Response, get_json, wait_until
+from verification.signals import is_extra_server
 
 
 class ServerClient:
@@ -44,13 +45,6 @@ def list_servers(pid):
     """Return the main server, and then its extra servers."""
     main = psutil.Process(pid)
     return [main, *filter(is_extra_server, main.children())]
-
-
-def is_extra_server(process):
-    try:
-        return " ".join(process.cmdline()).startswith("splitcast server")
-    except psutil.NoSuchProcess:
-        return False
 
 
 def connect_to_servers(site, pid, server_count, stack):

@@ -8,6 +8,7 @@ replica, a muted one receives but cannot send, and erase and stall are faults of
 """
 
 import json
+import os
 import resource
 import signal
 import sys
@@ -18,7 +19,12 @@ import click
 from verification.checker import format_result
 from verification.harness.commands import REQUIRED_PROGRAMS, enter_namespaces
 from verification.harness.run import RunOptions, run_harness
-from verification.harness.scenarios import ALL_SCENARIOS, REPLICA_SCENARIOS, SCENARIOS
+from verification.harness.scenarios import (
+    ALL_SCENARIOS,
+    REPLICA_SCENARIOS,
+    SCENARIOS,
+    SERVER_SCENARIOS,
+)
 
 
 def parse_scenario(text: str) -> tuple[str, float]:
@@ -30,13 +36,15 @@ def parse_scenario(text: str) -> tuple[str, float]:
 
 @click.command(
     help=__doc__,
-    epilog=f"Scenarios: {', '.join(SCENARIOS)}. With --replicas: {', '.join(REPLICA_SCENARIOS)}",
+    epilog=f"Scenarios: {', '.join(SCENARIOS)}. With --replicas: {', '.join(REPLICA_SCENARIOS)}. "
+    f"With --servers: {', '.join(SERVER_SCENARIOS)}",
     context_settings={"show_default": True},
 )
 @click.argument("directory", type=click.Path(resolve_path=True, path_type=Path))
 @click.argument("scenarios", type=parse_scenario, nargs=-1)
 @click.option("--sites", "site_count", default=20, type=click.IntRange(2))
 @click.option("--replicas", "is_replicated", is_flag=True, help="Three replicas for each site.")
+@click.option("--servers", "server_count", type=click.IntRange(2), help="Of each site or replica.")
 @click.option("--rate", default=1000.0, help="Forecast requests per second.")
 @click.option("--uneven", is_flag=True, help="Hubs, leaves and sites of 1 to 300 detectors.")
 @click.option(
@@ -63,10 +71,13 @@ def parse_scenario(text: str) -> tuple[str, float]:
     is_flag=True,
     help="Run the sites under `cluster up` on loopback; only for no-fault, pause-* and kill-*.",
 )
-def main(directory: Path, scenarios, **fields) -> None:
+def main(directory: Path, scenarios, server_count: int | None, **fields) -> None:
     if directory.exists():
         raise click.UsageError(f"{directory} already exists; choose a new directory")
     available = REPLICA_SCENARIOS if fields["is_replicated"] else SCENARIOS
+    if server_count:
+        os.environ["SPLITCAST_SERVERS"] = str(server_count)
+        available = available | SERVER_SCENARIOS
     if fields["checks_values"]:
         # Opening a store on a frozen volume blocks with the GIL held, so nothing would thaw it.
         available = {name: each for name, each in available.items() if not name.startswith("stall")}

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
+from itertools import filterfalse
 from typing import NamedTuple
 
 import psutil
@@ -21,12 +22,13 @@ from verification.harness.operator_scenarios import (
     use_strict_fallback,
 )
 from verification.harness.processes import pause_processes
-from verification.region import Site
-from verification.signals import list_descendants
+from verification.region import Site, list_replicas
+from verification.signals import is_extra_server, list_descendants
 
 DELAY_SPIKE_COUNT = 3
 DELAY_SPIKE_GAP_S = 10.0
 WORKER_FAULT_GAP_S = 7.0
+HUNG_SERVER_TIMEOUT_S = 12.0
 
 Selector = Callable[[Deployment], list[Site]]
 
@@ -94,9 +96,20 @@ def signal_workers(signal_number: int, deployment: Deployment, duration_s: float
     sites = select_tenth(deployment)
     with deployment.record_fault("worker", sites):
         for pid in iterate_random_pids(deployment, sites, duration_s):
-            for worker in list_descendants(pid):
+            for worker in filterfalse(is_extra_server, list_descendants(pid)):
                 with suppress(psutil.NoSuchProcess):
                     worker.send_signal(signal_number)
+
+
+def signal_extra_servers(signal_number: int, deployment: Deployment, duration_s: float) -> None:
+    """Hit one extra server at a time. The main server must replace a paused one too."""
+    sites, generator = select_half(deployment), random.Random(deployment.scenario_name)
+    with deployment.record_fault("pause", sites):
+        for pid in iterate_random_pids(deployment, list_replicas(sites), duration_s):
+            if servers := list(filter(is_extra_server, list_descendants(pid))):
+                with suppress(psutil.NoSuchProcess):
+                    generator.choice(servers).send_signal(signal_number)
+        time.sleep(HUNG_SERVER_TIMEOUT_S if signal_number == signal.SIGSTOP else 0)
 
 
 def pause_servers(deployment: Deployment, duration_s: float) -> None:
@@ -217,4 +230,9 @@ REPLICA_SCENARIOS = {
     "kill-majority": Scenario(replica_scenarios.kill_majorities, 5),
     "rolling-restart": Scenario(replica_scenarios.restart_in_turn, 0),
 }
-ALL_SCENARIOS = SCENARIOS | REPLICA_SCENARIOS
+# These need --servers.
+SERVER_SCENARIOS = {
+    "kill-extra-servers": Scenario(partial(signal_extra_servers, signal.SIGKILL), 30),
+    "pause-extra-servers": Scenario(partial(signal_extra_servers, signal.SIGSTOP), 30),
+}
+ALL_SCENARIOS = SCENARIOS | REPLICA_SCENARIOS | SERVER_SCENARIOS

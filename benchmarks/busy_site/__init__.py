@@ -1,0 +1,1 @@
+"""One site on several cores: its throughput, its clients and its event streams."""
