@@ -130,7 +130,7 @@ def measure_streams(testbed: Testbed, repeat_count: int, client_count: int) -> N
             result["cpu_us_per_event"] = 1e6 * (site.read_cpu_time_s() - cpu_time_s) / client_count
             print_result("streams", result | site.describe_servers())
         for process in multiprocessing.active_children():
-            process.terminate()
+            process.kill()
 
 
 if __name__ == "__main__":
