@@ -110,18 +110,23 @@ def assert_steps_never_decrease(answers):
         highest_step = max(highest_step, step) if is_receipt else highest_step
 
 
-def assert_revocation_holds(site, clients):
-    """From the first refusal on, and from the end of the command on, no server accepts it."""
+def assert_revocation_holds(site, *replicas):
+    """No server accepts the token after the command, nor after a refusal by the same replica.
+
+    Each of `replicas` is a list of clients.
+    """
     token = add_token(site, "revoked", 100_000)
-    for client in clients:
-        assert client.send_request("/v1/forecast", token=token).status in (200, 503)
-    with poll_servers(clients, token) as answers:
+    with ExitStack() as stack:
+        records = [stack.enter_context(poll_servers(clients, token)) for clients in replicas]
+        wait_until(lambda: all(map(list_steps, records)))
         run_command("site", "revoke-token", site.directory, "revoked")
-        revocation_time, count = time.monotonic(), len(answers)
-        wait_until(lambda: sum(each.status == 401 for *_, each in answers[count:]) > 30)
-    refusal_time = min(received for _, received, response in answers if response.status == 401)
-    last_acceptance_time = max(sent for sent, _, _ in list_steps(answers))
-    assert last_acceptance_time < min(revocation_time, refusal_time)
+        revocation_time = time.monotonic()
+        for answers in records:
+            wait_until(lambda rows=answers: sum(each.status == 401 for *_, each in rows) > 30)
+    for answers in records:
+        refusal_time = min(received for _, received, each in answers if each.status == 401)
+        last_acceptance_time = max(sent for sent, _, _ in list_steps(answers))
+        assert last_acceptance_time < min(revocation_time, refusal_time)
 
 
 def count_responses(client):
@@ -230,7 +235,7 @@ def test_leases_and_revocations_hold_across_the_servers_of_replicas(tmp_path, st
         post = build_post(timestamp, flow)
         wait_until(lambda c=client, p=post: c.send_request("/v1/readings", p).status == 200)
     wait_until(lambda: get_stored_flow(trainer, timestamp) == 103)
-    assert_revocation_holds(trainer, [*mains, *extras])
+    assert_revocation_holds(trainer, *zip(mains, extras, strict=True))
     with poll_servers([*mains[1:], *extras]) as answers:
         wait_for_new_steps(answers, 2)
         mains[0].process.send_signal(signal.SIGSTOP)  # its extra server must stop with the lease
