@@ -196,3 +196,11 @@ def test_registrar_serves_only_published_files_and_survives_bad_requests(url):
             connection.request("POST", "/cards", body, {"Content-Length": length})
             assert connection.getresponse().status == status
     enroll_site("c")
+
+
+def test_refused_enrollment_keeps_the_invitation_and_can_qualify_its_ids():
+    command = f"site enroll c {invite_site('c')} --detectors a.csv"
+    with pytest.raises(DownloadError, match="--qualify-ids"):
+        invoke(command)
+    invoke(f"{command} --qualify-ids")
+    assert "c/a0" in read_manifest(MANIFEST).sites["c"].detectors

@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import sys
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -14,8 +15,14 @@ from splitcast.region.certificates import generate_peer_identity
 from splitcast.region.downloads import get_site_file_name
 from splitcast.region.manifest_file import read_manifest, write_manifest
 from splitcast.region.signatures import endorse_certificate
-from splitcast.settings.site_configuration import get_configuration_version, read_settings
+from splitcast.server.configuration_loader import load_documents
+from splitcast.settings.site_configuration import (
+    get_configuration_version,
+    load_site_configuration,
+    read_settings,
+)
 from splitcast.settings.subscription import read_subscription
+from splitcast.site.membership_poller import MembershipPoller
 from tests.support.membership import (
     MANIFEST,
     get_fingerprint,
@@ -246,11 +253,13 @@ def test_edit_of_the_manifest_by_hand_becomes_a_revision():
     assert read_manifest(MANIFEST).revision == revision + 1
 
 
-def test_renewed_signature_leaves_the_manifest_untouched():
+@pytest.mark.parametrize("validity_days", [7, 400])
+def test_renewed_signature_leaves_the_manifest_untouched(validity_days):
     status, expires_at = Path("a/region.toml").stat(), read_subscription(Path("a")).expires_at
-    invoke(f"region publish {MANIFEST} public --valid-days 400")
+    invoke(f"region publish {MANIFEST} public --valid-days {validity_days}")
     invoke("site refresh a")
-    assert read_subscription(Path("a")).expires_at > expires_at
+    extension_days = (read_subscription(Path("a")).expires_at - expires_at) / 86_400
+    assert round(extension_days) == validity_days - 90
     assert Path("a/region.toml").stat().st_ino == status.st_ino
 
 
@@ -308,3 +317,21 @@ def test_site_that_follows_no_revisions_loads_nothing_for_them():
     code = "import sys, splitcast.cli.run; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
     assert {"cryptography", "urllib.request", "splitcast.region.downloads"}.isdisjoint(modules)
+
+
+def test_expiry_and_removal_are_only_reported():
+    def list_codes():
+        configuration = load_documents(load_site_configuration(Path("a")), errors=[])
+        return [problem.code for problem in MembershipPoller(lambda: configuration).list_problems()]
+
+    assert list_codes() == []
+    invoke(f"region connect {MANIFEST} a c")
+    with mock.patch("splitcast.region.publishing.time") as clock:
+        clock.time.return_value = 1e9
+        publish_revision()
+    invoke("site refresh a")
+    assert list_codes() == ["manifest_expired", "neighbor_awaiting_consent"]
+    assert get_peer_ids("a") == {"b"}
+    change_region("remove a")
+    invoke("site refresh a")
+    assert list_codes() == ["site_removed"]

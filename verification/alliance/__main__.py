@@ -114,12 +114,12 @@ class Alliance:
         start: float | None = None,
     ) -> None:
         """Record when the last of `site_ids` has met `is_done`. A timeout is a violation."""
-        start, pending = start or time.monotonic(), set(site_ids)
+        start, pending = start or time.time(), set(site_ids)
         while (pending := {key for key in pending if not is_done(key)}) and (
-            time.monotonic() < start + timeout_s
+            time.time() < start + timeout_s
         ):
             time.sleep(0.2)
-        self.results[name] = {"delay_s": round(time.monotonic() - start, 1)}
+        self.results[name] = {"delay_s": round(time.time() - start, 1)}
         print(time.strftime("%T"), name, self.results[name], file=sys.stderr)
         if pending:
             self.violations.append(f"{name}: not done after {timeout_s} s at {sorted(pending)}")
@@ -149,7 +149,7 @@ def move_site(alliance: Alliance, site_id: str) -> None:
     def has_new_address(key: str) -> bool:
         return alliance.read_document(key, "region.toml")["sites"][site_id]["host"] == MOVED_ADDRESS
 
-    start, others = time.monotonic(), set(alliance.hosts) - alliance.neighbors[site_id] - {site_id}
+    start, others = time.time(), set(alliance.hosts) - alliance.neighbors[site_id] - {site_id}
     reload_count = alliance.count_log_lines(others, "configuration reloaded")
     network.add_address(alliance.hosts[site_id], MOVED_ADDRESS)
     alliance.run_site_command(site_id, "update", "--advertise-host", MOVED_ADDRESS)
@@ -164,14 +164,14 @@ def rotate_key(alliance: Alliance, site_id: str) -> None:
         approved = alliance.read_document(key, "site.toml")["approved_fingerprints"]
         return approved.get(site_id) == [fingerprint]
 
-    start, name = time.monotonic(), f"rotation of {site_id}"
+    start, name = time.time(), f"rotation of {site_id}"
     fingerprint = alliance.run_site_command(site_id, "rotate-certificate").split()[1]
     alliance.measure_delay(name, alliance.neighbors[site_id], has_only_new_key, start=start)
     alliance.check_uninterrupted(name, site_id, start)
 
 
 def lose_relay(alliance: Alliance, address: str) -> None:
-    start, name = time.monotonic(), f"loss of relay {address}"
+    start, name = time.time(), f"loss of relay {address}"
     with network.drop_packets(address):
         time.sleep(3)  # until the relayed embeddings have expired
         site_ids = set(alliance.hosts)
@@ -186,7 +186,7 @@ def remove_member(alliance: Alliance, site_id: str) -> None:
     def has_dropped_it(key: str) -> bool:
         return site_id not in alliance.clients[key].get_status()["neighbors"]
 
-    start, former_ids = time.monotonic(), alliance.neighbors[site_id]
+    start, former_ids = time.time(), alliance.neighbors[site_id]
     (alliance.directory / site_id / "membership.toml").unlink()
     run_command(*SPLITCAST, "region", "remove", alliance.manifest, site_id)
     alliance.measure_delay("removal", former_ids, has_dropped_it, start=start)
@@ -217,7 +217,7 @@ def stop_registrar(alliance: Alliance, restarted_ids: set[str]) -> None:
 
 
 def run_check(alliance: Alliance, stack: ExitStack) -> dict:
-    site_ids, start = list(alliance.hosts), time.monotonic()
+    site_ids, start = list(alliance.hosts), time.time()
     alliance.start_registrar_and_relays()
     stop = threading.Event()
     stack.callback(stop.set)
@@ -228,7 +228,7 @@ def run_check(alliance: Alliance, stack: ExitStack) -> dict:
                 alliance.start_site(site_id)
                 run_requests = alliance.clients[site_id].run_requests
                 threading.Thread(target=run_requests, args=(stop,), daemon=True).start()
-        alliance.results["enrollment"] = {"delay_s": round(time.monotonic() - start, 1)}
+        alliance.results["enrollment"] = {"delay_s": round(time.time() - start, 1)}
         alliance.measure_delay("joint after the last enrollment", {*site_ids}, alliance.is_joint)
         for client in alliance.clients.values():
             client.is_expected_down = False
@@ -241,6 +241,8 @@ def run_check(alliance: Alliance, stack: ExitStack) -> dict:
         remove_member(alliance, site_ids[6])
         stop_registrar(alliance, {site_ids[1], site_ids[9]})
     stop.set()
+    omissions = {key: client.omissions for key, client in alliance.clients.items()}
+    (alliance.directory / "omissions.json").write_text(json.dumps(omissions))
     findings, peaks = check_bandwidth(packets, PEER_BUDGET, [])
     clients = alliance.clients.values()
     violations = [text for client in clients for text in client.violations] + alliance.violations

@@ -53,7 +53,7 @@ class SiteClient:
                 self.violations.append(f"{self.host.site_id}: {text}")
         self._step, self.forecast = step, forecast
         self.counts["forecasts"] += 1
-        self.omissions += [(time.monotonic(), neighbor_id) for neighbor_id in missing_ids]
+        self.omissions += [(time.time(), neighbor_id) for neighbor_id in missing_ids]
 
     def _post_readings(self) -> None:
         """The first post has the last 3 hours."""

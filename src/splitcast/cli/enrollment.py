@@ -5,6 +5,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 import click
+from click.core import ParameterSource
 from msgspec.structs import replace
 
 from splitcast.admin.document_editing import edit_site, read_site
@@ -150,14 +151,26 @@ def initialize_site(directory: Path, site_id: str, **options: Any) -> None:
 def enroll_site(directory: Path, invitation_text: str, **options: Any) -> None:
     """Create a site unless it exists, send its card to the registrar, and join the region."""
     invitation = decode_invitation(invitation_text)
-    if not (get_document_directory(directory) / SETTINGS_FILE).exists():
+    documents, site_id = get_document_directory(directory), invitation.site_id
+    if not (documents / SETTINGS_FILE).exists():
         if options["detectors"] is None:
             raise click.UsageError(f"{directory} is no site yet, so pass --detectors to create it")
-        _create_site(directory, invitation.site_id, options)
+        is_remote = not is_loopback(urlsplit(invitation.url).hostname or "")
+        source = click.get_current_context().get_parameter_source("advertise_host")
+        if is_remote and source is ParameterSource.DEFAULT and not options["outbound_only"]:
+            raise click.UsageError(
+                "pass --advertise-host with the host that neighbors connect to, or --outbound-only"
+            )
+        _create_site(directory, site_id, options)
+    elif (own_id := read_settings(directory).site_id) != site_id:
+        raise InputError(f"the invitation is for site {site_id!r}, not for {own_id!r}")
+    elif options["detectors"] and not (documents / MANIFEST_FILE).exists():  # a refused attempt
+        fields, details = _read_own_detectors(options["detectors"], site_id, options["qualify_ids"])
+        update_card(directory, **fields)
+        write_detector_details(directory, details, fields["detectors"])
+        click.echo(f"{directory} exists, so it keeps its key, addresses and settings.")
     else:
         click.echo(f"{directory} exists, so it keeps its card and settings; see `site update`.")
-    if (site_id := read_settings(directory).site_id) != invitation.site_id:
-        raise InputError(f"the invitation is for site {invitation.site_id!r}, not {site_id!r}")
     send_request(invitation.url, edit_site(directory, lambda files: sign_card(files, invitation)))
     trust = invitation.maintainer_fingerprint
     join_signed_region(directory, invitation.url, trust, options, may_defer=True)
@@ -255,6 +268,13 @@ def update_site(directory: Path, detectors: Path | None, qualify_ids: bool, **ad
             f"A neighbor has a detector {foreign_ids[0]!r} too, so this site does not use its own. "
             "Repeat this command with --qualify-ids."
         )
+    if changes.keys() & {"host", "outbound_only"} and not card.outbound_only:
+        peer_host = read_settings(directory).peer_host
+        if is_loopback(peer_host) and not is_loopback(card.host):
+            click.echo(
+                f"The site listens only on {peer_host}. Unless a proxy forwards {card.host} to it, "
+                "set peer_host to 0.0.0.0 in its settings, and restart it."
+            )
     instruction = "Send"
     if card == previous_card:
         instruction = "The card has these values already. Unless the manifest has them too, send"

@@ -94,7 +94,8 @@ class RevisionPublisher:
         for name, content in contents.items():
             previous = self._files.get(name)
             if previous and name not in changed_names:
-                is_valid = previous.content.expires_at - now > self._validity_s / 2
+                remaining_s = previous.content.expires_at - now
+                is_valid = self._validity_s / 2 < remaining_s <= self._validity_s
                 if is_valid and previous.fingerprint == self.key.fingerprint:
                     continue
                 content = previous.content

@@ -61,9 +61,21 @@ def authenticate_request(
             "maintainer for an invitation, and run `splitcast site enroll`"
         )
     is_current = request.region_id and request.revision >= state.card_revisions.get(card.site_id, 0)
-    if not is_current and card.build_entry(entry.neighbors) != entry:
+    if not (is_current or is_published(manifest, card)):
         raise ForbiddenError("the request is older than the site's published card")
     return None
+
+
+def is_published(manifest: Manifest, card: SiteCard) -> bool:
+    entry = manifest.sites.get(card.site_id)
+    coordinates = (
+        (key, card.coordinates[key]) for key in card.detectors if key in card.coordinates
+    )
+    return (
+        entry is not None
+        and card.build_entry(entry.neighbors) == entry
+        and all(manifest.coordinates.get(key) == point for key, point in coordinates)
+    )
 
 
 class CardBatch:
@@ -83,15 +95,11 @@ class CardBatch:
     def add_request(self, signed: SignedRequest, request: CardRequest, now: int) -> None:
         """Raise ForbiddenError or InputError, and change nothing, if the card is refused."""
         card, state = request.card, self._state
-        if card.site_id in self.cards:
-            if card == self.cards[card.site_id]:  # as from two replicas
-                return
-            raise InputError("another card of the site is being published; repeat the request")
         invitation = authenticate_request(self._manifest, state, signed, request, now)
-        entry = self._manifest.sites.get(card.site_id)
-        is_current = request.revision >= state.card_revisions.get(card.site_id, 0)
-        if invitation is None and entry and not (request.region_id and is_current):
-            return  # a repetition of the published card
+        if self.cards.get(card.site_id) == card or is_published(self._manifest, card):
+            return  # a repetition, as from two replicas
+        if card.site_id in self.cards:
+            raise InputError("another card of the site is being published; repeat the request")
         self._validate_card(card)
         self.cards[card.site_id] = card
         self._detector_owners |= dict.fromkeys(card.detectors, card.site_id)
@@ -113,9 +121,7 @@ class CardBatch:
         previous, cards = self._manifest, self.cards.values()
         manifest = membership.add_sites(membership.update_detectors(previous, cards), cards)
         manifest = membership.advance_revision(previous, self._add_connections(manifest))
-        for site_id in self.cards:
-            if manifest.sites[site_id] != previous.sites.get(site_id):
-                self._state.card_revisions[site_id] = manifest.revision
+        self._state.card_revisions |= dict.fromkeys(self.cards, manifest.revision)
         return manifest
 
     def _add_connections(self, manifest: Manifest) -> Manifest:
@@ -161,7 +167,7 @@ class CardBatch:
             if (owner_id := self._detector_owners.get(detector_id, card.site_id)) != card.site_id:
                 raise ForbiddenError(
                     f"detector {detector_id!r} belongs to site {owner_id!r}; if yours has the same "
-                    "id, run `splitcast site update --detectors FILE --qualify-ids`"
+                    "id, repeat the command with --detectors and --qualify-ids"
                 )
 
 

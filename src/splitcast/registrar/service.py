@@ -100,8 +100,7 @@ class Registrar:
             manifest = batch.build_manifest()
             # The state comes first: a crash between the writes must not leave an invitation open.
             write_state(self._path, state)
-            if manifest != self._manifest:
-                write_manifest(self._path, manifest)
+            write_manifest(self._path, manifest)
             logger.info("cards accepted", extra={"site_ids": list(batch.cards)})
         self._publish_manifest(manifest)
         for waiting in requests:
