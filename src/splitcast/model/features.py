@@ -13,6 +13,7 @@ import numpy as np
 from splitcast.history.congestion import CONGESTED_RATIO
 from splitcast.model.window import (
     COLUMN_COUNT,
+    COVARIATE_LAGS,
     FUTURE_HORIZONS,
     FUTURE_SHIFTS,
     LABEL_COLUMNS,
@@ -21,7 +22,7 @@ from splitcast.model.window import (
     Levels,
     Window,
 )
-from splitcast.schema.arrays import Booleans, Floats
+from splitcast.schema.arrays import Booleans, Floats, zero_missing
 from splitcast.schema.time_grid import LABEL_S, SATURDAY, SUNDAY
 
 # The encoder reads the features before "profile_shape".
@@ -106,6 +107,7 @@ _EXPECTED_SHAPES = [4, 5, 8, 10]  # 30 and 60 minutes ahead; 6 bins ago; 2 to 5 
 _CONGESTION_COLUMNS = np.array([0, *LABEL_COLUMNS])
 _CURVATURE = np.diff(np.eye(NEAR_COUNT, dtype=np.float32), 2, axis=0) / NEAR_COUNT
 _HARMONICS = 2 * np.pi * np.arange(1, 4, dtype=np.float32)
+_EARLIER_LAGS = (COVARIATE_LAGS > 0).astype(np.float32)
 _FLAGGED_WEEKDAYS = np.array([0, SATURDAY - 1, SATURDAY, SUNDAY])
 
 
@@ -134,7 +136,7 @@ def build_inputs(window: Window, levels: Levels, block_count: int) -> Inputs:
     means, highs = levels
     row_count, _, detector_count = window.today.shape
     is_present = window.today >= 0
-    today, valid = np.fmax(window.today, 0), is_present.astype(np.float32)
+    today, valid = zero_missing(window.today), is_present.astype(np.float32)
     days, days_valid, day_coverage = _screen_days(window.days, means)
     same_weekday, same_type, priors = _compare_days(window)
 
@@ -161,7 +163,9 @@ def build_inputs(window: Window, levels: Levels, block_count: int) -> Inputs:
         slow_days = weighting @ (is_slow * days_valid[:, _CONGESTION_COLUMNS])
         slow_shares = slow_days[:, :, 0] / (coverage[:, _CONGESTION_COLUMNS] + 0.5)
     # A day's missing columns count as the profile's. From here on, only pooled columns are used.
-    np.copyto(days, profile[:, :, None], where=days_valid == 0)
+    days_valid -= 1  # three passes of arithmetic take a quarter of the time of a masked copy
+    days_valid *= profile[:, :, None]
+    days -= days_valid
     del days_valid  # the heap keeps its peak size, so the arrays below should reuse this memory
     day_deviations = _pool_days(_DAY_POOLING, days)
     day_deviations -= (_DAY_POOLING @ profile)[:, :, None]
@@ -196,9 +200,9 @@ def build_inputs(window: Window, levels: Levels, block_count: int) -> Inputs:
     curvature = _CURVATURE @ profile[:, :NEAR_COUNT]
     named["roughness"][:, 1:] = 3 * np.abs(curvature).sum(axis=1, keepdims=True) / unit
     named["spread"][:] = (weighting @ day_spreads)[:, :, 0] / (span_coverage + 1e-4)
-    for part, values in zip(np.split(named["covariates"], 2, 1), window.covariates, strict=True):
+    for start, values in zip((0, 6), window.covariates, strict=True):
         if values is not None:
-            part[:] = _describe_covariate(values)
+            named["covariates"][:, start : start + 6] = _describe_covariate(values)
     named["missing"][:] = 1 - valid_shares[:, [3, 4, 15, 16]]
     named["coverage"][:] = 2.2 - np.log1p(np.minimum(span_coverage, FULL_COVERAGE))
     named["level"][:, :1] = np.log(level / means)
@@ -318,9 +322,9 @@ def _pool_days(pooling: Floats, values: Floats) -> Floats:
 
 def _describe_covariate(values: Floats) -> Floats:
     """[B, column, lag, D] -> [B, 6, D]: today against the usual and the highest value."""
-    valid, values = values >= 0, np.fmax(values, 0)
+    valid, values = values >= 0, zero_missing(values)
     values *= 3 / (values.max(axis=(1, 2), keepdims=True) + TINY)
-    usual = values[:, :, 1:].sum(axis=2) / (valid[:, :, 1:].sum(axis=2, dtype=np.float32) + TINY)
+    usual = (_EARLIER_LAGS @ values) / (_EARLIER_LAGS @ valid.astype(np.float32) + TINY)
     today, is_present = values[:, :5, 0], valid[:, :5, 0]
     differences = (today - usual[:, :5]) * (is_present & (usual[:, :5] > 0))
     described = [

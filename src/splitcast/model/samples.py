@@ -14,7 +14,14 @@ from splitcast.model.window import (
     Levels,
     read_window,
 )
-from splitcast.schema.arrays import Booleans, Floats, Integers, average_present
+from splitcast.schema.arrays import (
+    Booleans,
+    Floats,
+    Integers,
+    average_present,
+    count_present,
+    zero_missing,
+)
 from splitcast.schema.quantities import Quantity
 from splitcast.schema.time_grid import HOUR_S
 
@@ -133,8 +140,7 @@ class _RoundingSource:
 
 
 def _summarize_samples(samples: Floats) -> Levels:
-    is_known = samples >= 0
-    totals, counts = samples.sum(axis=0, where=is_known), is_known.sum(axis=0, dtype=np.float32)
+    totals, counts = zero_missing(samples).sum(axis=0), count_present(samples)
     site_mean = max(float(totals.sum()) / max(float(counts.sum()), 1), 1e-3)
     means = np.maximum((totals + 0.01 * site_mean) / (counts + 0.01), 0.02 * site_mean)
     return Levels(means, np.fmax(compute_free_flow_speeds(samples), means))

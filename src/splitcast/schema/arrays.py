@@ -41,7 +41,9 @@ def compute_quantiles(values: Floats, fractions: tuple[float, ...]) -> list[Floa
     """Return the nearest-rank quantiles along axis 0, ignoring NaN. NaN if there is no value."""
     ordered = values.reshape(len(values), -1).T.copy()
     ordered.sort()  # NaN sorts last
-    last_ranks = np.maximum((values == values).sum(axis=0, dtype=np.int32).ravel() - 1, 0)
+    last_ranks = np.maximum(
+        (values == values).astype(np.int32).sum(axis=0, dtype=np.int32).ravel() - 1, 0
+    )
     indices = (np.array(fractions)[:, None] * last_ranks + 0.5).astype(np.int64)
     indices += np.arange(0, ordered.size, len(values))
     return list(ordered.take(indices).reshape(len(fractions), *values.shape[1:]))
@@ -72,8 +74,14 @@ def sum_runs(terms: NDArray[Any], is_start: Booleans, initial: NDArray[Any]) -> 
 def average_present(values: Floats) -> Floats:
     """Return the mean of values >= 0 along axis 0, NaN if there is none."""
     with np.errstate(invalid="ignore"):
-        means: Floats = np.fmax(values, 0).sum(axis=0) / (values >= 0).sum(axis=0, dtype=np.float32)
+        means: Floats = zero_missing(values).sum(axis=0) / count_present(values)
     return means
+
+
+def count_present(values: Floats) -> Floats:
+    """Return the number of values >= 0 along axis 0. A sum that casts its terms is slower."""
+    counts: Floats = (values >= 0).astype(np.float32).sum(axis=0)
+    return counts
 
 
 def average_trailing_rows(values: Floats, length: int, min_count: float) -> Floats:
