@@ -77,7 +77,8 @@ class Operator:
         }
         backup_path.unlink()
         settings = tomllib.loads(Path(self._hub.directory, "site.toml").read_text())
-        for query in ("detectors", "actuals", f"archive?detectors={detector}", f"series?detector={detector}"):
+        queries = f"archive?detectors={detector}", f"series?detector={detector}"
+        for query in ("detectors", "actuals", *queries):
             start = time.monotonic()
             with SiteClient(self._hub, 120) as client:
                 token = settings["operator_tokens"][0]
