@@ -49,6 +49,7 @@ from splitcast.storage.replica_log.store import ReplicaLogStore
 from splitcast.storage.steps.checkpoints import CheckpointStore
 from splitcast.transport.errors import classify_error
 from splitcast.transport.identity import TlsIdentity
+from splitcast.transport.routes import list_routes
 from splitcast.worker.history_reader import get_loadable_end
 from splitcast.worker.monitors.feed_monitor import describe_future_readings
 from splitcast.worker.monitors.loss_monitor import read_loss_problems
@@ -97,8 +98,10 @@ def diagnose_neighbor(
     subject = f"neighbor {neighbor_id}"
     if neighbor_id in configuration.settings.blocked_neighbors:
         return Finding(subject, True, "blocked", "`splitcast site unblock` resumes the exchange")
+    if configuration.manifest.sites[neighbor_id].revoked:
+        return Finding(subject, True, "revoked", "the maintainer has withdrawn its keys")
     if neighbor_id not in configuration.peers:
-        return Finding(subject, False, "not_approved", "approve it with `splitcast site join`")
+        return Finding(subject, False, "not_approved", "approve it with `splitcast site approve`")
     neighbor = status.neighbors.get(neighbor_id) if status else None
     if status and neighbor and neighbor.connection not in PROBED_STATES:
         is_connected = neighbor.connection == "connected"
@@ -109,6 +112,15 @@ def diagnose_neighbor(
         return Finding(subject, False, cause, "; ".join(map(_format_problem, problems)))
     # The site may be stopped, or its last attempt may predate a change of the configuration.
     peer = configuration.peers[neighbor_id]
+    own_entry = configuration.manifest.sites[configuration.site_id]
+    if own_entry.outbound_only or peer.outbound_only:  # a probe could displace it at a relay
+        if not list_routes(own_entry, peer) and own_entry.outbound_only:
+            detail = "both sites are outbound-only; run `splitcast site update --relay HOST`"
+            return Finding(subject, False, "without_route", detail)
+        if neighbor is None:
+            return Finding(subject, True, "not_checked", "only a running site tests this edge")
+        detail = f"{neighbor.connection_error}; {CAUSES[neighbor.connection].remedy}"
+        return Finding(subject, False, neighbor.connection, detail)
     address = format_address(peer.host, peer.peer_port)
     try:
         _probe_neighbor(configuration, neighbor_id)
@@ -117,7 +129,6 @@ def diagnose_neighbor(
         return Finding(subject, False, cause, f"{address}: {error}; {CAUSES[cause].remedy}")
     if status is None:
         return Finding(subject, True, "reachable", f"{address} accepts this site")
-    own_entry = configuration.manifest.sites[configuration.site_id]
     own_address = format_address(own_entry.host, own_entry.peer_port)
     detail = f"{address} accepts this site; check that it can connect to {own_address}"
     return Finding(subject, False, "not_connected", detail)

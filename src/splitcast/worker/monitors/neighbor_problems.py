@@ -5,8 +5,6 @@ from typing import NamedTuple
 
 from splitcast.schema.problems import Problem, Severity
 from splitcast.schema.status import SiteStatus
-from splitcast.settings.site_configuration import SiteConfiguration
-from splitcast.transport.routes import list_routes
 
 
 class NeighborCause(NamedTuple):
@@ -25,7 +23,7 @@ CAUSES = {
     "not_approved": NeighborCause(
         "info",
         "is blocked or not approved",
-        "approve it with `splitcast site join`, or use `site unblock`",
+        "approve it with `splitcast site approve`, or use `site unblock`",
     ),
     "certificate_rejected": NeighborCause(
         "warning",
@@ -95,18 +93,6 @@ def list_neighbor_problems(status: SiteStatus) -> Iterator[Problem]:
                 f"neighbor {neighbor_id} {condition.format(skew_s=neighbor.wall_clock_skew_s)}"
             )
             yield Problem(f"neighbor_{cause}", severity, message, remedy, neighbor_id)
-
-
-def list_route_problems(configuration: SiteConfiguration) -> Iterator[Problem]:
-    site = configuration.manifest.sites[configuration.site_id]
-    for neighbor_id, peer in configuration.peers.items() if site.outbound_only else ():
-        if not list_routes(site, peer):
-            message = (
-                f"neighbor {neighbor_id} and this site can never connect, because both are "
-                "outbound-only and neither names a relay"
-            )
-            remedy = "one of the two operators runs `splitcast site update --relay HOST`"
-            yield Problem("neighbor_without_route", "warning", message, remedy, neighbor_id)
 
 
 def list_manifest_problems(status: SiteStatus) -> Iterator[Problem]:

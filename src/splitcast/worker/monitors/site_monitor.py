@@ -26,8 +26,8 @@ from splitcast.worker.monitors.loss_monitor import LossMonitor
 from splitcast.worker.monitors.neighbor_problems import (
     list_manifest_problems,
     list_neighbor_problems,
-    list_route_problems,
 )
+from splitcast.worker.monitors.route_monitor import RouteMonitor
 from splitcast.worker.runtime import SiteRuntime
 
 MIN_FREE_BYTES = 500_000_000
@@ -56,6 +56,7 @@ class SiteMonitor:
         self.feed = FeedMonitor(readings.interval_s, checkpoints.directory.parent / STOP_DELAY_FILE)
         latest_reading = readings.get_latest_timestamp(get_loadable_end())
         self._losses = LossMonitor(checkpoints, readings, latest_reading)
+        self._routes = RouteMonitor()
         self._saved_span: LostSpan | None = None
         self._runtime = runtime
         self._checkpoints = checkpoints
@@ -105,13 +106,25 @@ class SiteMonitor:
             if not (training_problems and problem.code == "neighbor_stale")
         )
         configuration = self._runtime.recorder.configuration
-        status.add_problems(list_route_problems(configuration))
+        errors = self._list_first_connection_errors()
+        status.add_problems(self._routes.list_problems(configuration, errors, time.monotonic()))
         # A signed excerpt keeps its revision until one concerns the site, so numbers prove nothing.
         if not get_subscription(configuration):
             status.add_problems(list_manifest_problems(status))
         recovery = self._runtime.engine.recovery
         loss_problems = self._losses.list_problems(recovery.has_listened, recovery.last_seen_time)
         status.add_problems([*training_problems, *self._space_problems, *loss_problems])
+
+    def _list_first_connection_errors(self) -> dict[str, str | None]:
+        """A neighbor's record, which the checkpoint keeps, has an incarnation once it has sent."""
+        network, neighbors = self._runtime.network, self._runtime.engine.neighbors
+        return {
+            key: edge.error
+            for key, edge in (network.edges.items() if network else ())
+            if edge.state == "unreachable"
+            and key in neighbors
+            and not neighbors[key].record.incarnation
+        }
 
     def _take_sample(self) -> _Sample:
         engine = self._runtime.engine
