@@ -18,5 +18,5 @@ It passes at 23:59, 00:10, 00:15, 00:20, 00:25 and 03:30.
 
 ## Finding others
 
-`faketime -f +SECONDS make test` runs the suite at another time of day. Use a positive offset, and do not set `FAKETIME_DONT_FAKE_MONOTONIC`,
-with which `time.sleep` fails. Tests that start programs with their own `LD_PRELOAD`, or that compare file times with the clock, can fail for that reason alone.
+`faketime -f +SECONDS pytest FILE` runs a test at another time of day. Use a positive offset, and do not set `FAKETIME_DONT_FAKE_MONOTONIC`,
+with which `time.sleep` fails. It does not work for the whole suite: many tests failed under it, and the run had not ended after 26 minutes.
