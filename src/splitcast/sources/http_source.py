@@ -141,7 +141,7 @@ class SiteTableCache:
         self._task, self._reader = task, reader
         self._validators: dict[str, str] = {}
         self._fetch_time = self._due_time = -math.inf
-        self._errors: list[SourceError] = []
+        self.errors: list[SourceError] = []
 
     def refresh_table(self) -> list[SourceError]:
         """Fetch the table if it is due, and return the last error. Without a table, raise it."""
@@ -155,18 +155,18 @@ class SiteTableCache:
                         reader.load_site_table(page, TABLE)
                 if not reader.has_site_table:
                     raise SourceError("source_malformed", f"{TABLE} has no measurement site")
-                self._validators, self._errors = fetched.validators, []
+                self._validators, self.errors = fetched.validators, []
             except SourceError as error:
                 if not reader.has_site_table:
                     raise
-                self._errors = [error]
+                self.errors = [error]
                 delay_s = max(min(delay_s, MIN_TABLE_PERIOD_S), error.retry_after_s)
             self._due_time = self._fetch_time + delay_s
-        return self._errors
+        return self.errors
 
     def observe_poll(self, poll: Poll) -> None:
         """A record that does not fit the table may belong to a newer one."""
-        if not self._errors and any("malformed" in item.rejection_counts for item in poll.results):
+        if not self.errors and any("malformed" in item.rejection_counts for item in poll.results):
             self._due_time = min(self._due_time, self._fetch_time + MIN_TABLE_PERIOD_S)
 
 
@@ -180,7 +180,8 @@ def pull_url(task: SourceTask, find_position: FindPosition) -> Polls:
         poll = Poll(is_whole_feed=True)
         due_time = time.monotonic() + settings.every
         try:
-            poll.errors += table.refresh_table()
+            if not reader.has_site_table:
+                table.refresh_table()
             poll.source_time = time.time_ns()
             since = (
                 _compute_since(task, find_position)
@@ -203,8 +204,10 @@ def pull_url(task: SourceTask, find_position: FindPosition) -> Polls:
                 due_time = min(due_time, time.monotonic() + retry_delay_s)
                 retry_delay_s = min(2 * retry_delay_s, settings.every)
         table.observe_poll(poll)
+        poll.errors += table.errors
         yield poll
-        del poll
+        if reader.has_site_table:  # between two polls, so that it delays neither
+            table.refresh_table()
         time.sleep(max(due_time - time.monotonic(), 0))
 
 

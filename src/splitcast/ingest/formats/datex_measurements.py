@@ -1,9 +1,9 @@
 """DATEX II (versions 2 and 3) measured data. A value is read only at its path in the schema."""
 
 import math
+from itertools import starmap
 from statistics import fmean
-
-from lxml import etree
+from xml.etree.ElementTree import Element
 
 from splitcast.ingest.formats.datex_site_table import (
     ANY_LENGTH,
@@ -13,7 +13,6 @@ from splitcast.ingest.formats.datex_site_table import (
     parse_lengths,
 )
 from splitcast.ingest.formats.xml_elements import Record, check_period, join_text, parse_float
-from splitcast.ingest.formats.xml_stream import Element
 from splitcast.ingest.samples.cells import quote_text
 from splitcast.ingest.samples.sample_set import SampleSet
 from splitcast.ingest.samples.samples import QUANTITIES
@@ -32,16 +31,13 @@ FAULT_TAGS = ("measurementEquipmentFault", "physicalQuantityFault")
 TRUE_TEXTS = ("true", "1")
 TIME_POSITIONS = {"middleTime": 0.5, "endTime": 1}  # DATEX II 3: the share of the period before it
 MAX_SKIPPED_NAME_COUNT = 100
-_EMPTY_ELEMENT = etree.Element("empty")
 
 
 def parse_site_measurements(
     element: Element, site_table: SiteTable, sample_set: SampleSet, error_codes: set[float]
 ) -> Record:
     """Combine the lanes of a <siteMeasurements>. Raise ValueError if the record is unusable."""
-    reference: dict[str, str] = next(
-        (item.attrib for item in element.iter("measurementSiteReference")), {}
-    )
+    reference = next((item.attrib for item in element.iter("measurementSiteReference")), {})
     detector_id = reference.get("id", "")
     name, site = f"measurement site {quote_text(detector_id)}", site_table.get(detector_id)
     if site is None or not site.flow_periods:
@@ -85,18 +81,21 @@ class _MeasuredValues:
         self._basic_data: dict[str, Element] = {}  # by index
         # By index. NaN is a negative code, a dataError or a fault, which may all have a number.
         self.values: dict[Quantity, dict[str, float]] = {quantity: {} for quantity in QUANTITIES}
+        self._timed_indexes: set[str] = set()  # whose <basicData> has METADATA_TAGS
         self.skipped_names: set[str] = set()
         for item in element:
             if (index := item.get("index")) is not None:
-                self._read_value(index, next(item.iterfind(item.tag), item))
+                inner = item.find(item.tag)
+                self._read_value(index, item if inner is None else inner)
 
     def select_flow_span(self) -> tuple[str, float]:
         """Return the time and period of the flows, and remove the values that have another time."""
-        spans = {
-            self._parse_span(index, period)
+        statements = {  # lanes that state neither a time nor a period share one span
+            (index if index in self._timed_indexes else "", period)
             for index, period in self._site.flow_periods.items()
             if index in self._basic_data
         }
+        spans = set(starmap(self._parse_span, statements))
         if len(spans) > 1:
             raise ValueError(
                 f"the lanes of {self._name} have different times or periods, so they cannot be "
@@ -146,7 +145,7 @@ class _MeasuredValues:
         contents = value.findall("basicData")
         if value.findtext("forecast", "").strip() in TRUE_TEXTS:
             self._report_skipped("forecast")
-        elif any(item.tag in FAULT_TAGS for item in value):
+        elif len(value) > len(contents) and any(item.tag in FAULT_TAGS for item in value):
             self.values["occupancy"][index] = math.nan  # so that the mean of the lanes is missing
         elif len(contents) > 1:
             self._report_skipped("TimeProfiledPhysicalQuantity")
@@ -165,7 +164,9 @@ class _MeasuredValues:
         self._basic_data[index] = basic_data
         for item in basic_data:
             if item.tag not in MEASURED_MEANS:
-                if item.tag not in METADATA_TAGS:
+                if item.tag in METADATA_TAGS:
+                    self._timed_indexes.add(index)
+                else:
                     self._report_skipped(item.tag)
                 continue
             quantity, tag = MEASURED_MEANS[item.tag]
@@ -186,7 +187,7 @@ class _MeasuredValues:
 
     def _parse_span(self, index: str, period: str | None) -> tuple[str, float]:
         """Return the time and the period at `index`. A timeMeaning describes only its own time."""
-        sample_set, basic_data = self._sample_set, self._basic_data.get(index, _EMPTY_ELEMENT)
+        sample_set, basic_data = self._sample_set, self._basic_data.get(index, Element(""))
         parser, own = sample_set.time_parser, basic_data.find("measurementOrCalculationTime")
         default = None if _get_time(own) else self._default_time
         elements = [item for item in (own, default) if item is not None]

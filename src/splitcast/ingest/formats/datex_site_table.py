@@ -4,16 +4,15 @@ import math
 from collections import defaultdict
 from itertools import chain, combinations, pairwise
 from typing import IO, NamedTuple
+from xml.etree.ElementTree import Element
 
 from splitcast.errors import InputError
 from splitcast.ingest.formats.xml_elements import (
-    get_name,
+    convert_record,
     iterate_records,
     join_text,
     parse_float,
-    prepare_record,
 )
-from splitcast.ingest.formats.xml_stream import Element
 from splitcast.ingest.samples.sample_set import ReadContext
 
 ALL_LANES = "allLanesCompleteCarriageway"
@@ -53,11 +52,10 @@ def read_site_table(stream: IO[bytes], context: ReadContext) -> tuple[SiteTable,
     tags = {"measurementSiteRecord", "measurementSite", "siteMeasurements"}
     try:
         for record in iterate_records(stream, tags, context):
-            if get_name(record) == "siteMeasurements":
+            if record.tag == "siteMeasurements":
                 has_measurements = True
             elif context.detectors.accepts_id(site_id := record.get("id", "")):
-                prepare_record(record, context)
-                table[site_id] = _parse_site(record)
+                table[site_id] = _parse_site(convert_record(record, context))
             else:
                 table[site_id] = None
         return table, has_measurements

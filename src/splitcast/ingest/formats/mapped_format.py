@@ -88,6 +88,7 @@ class _MappedReader:
         self._get_time = self._compile_text("time", mapping.time)
         self._get_period = self._compile_text("period", mapping.period)
         self._value_readers = [self._compile_values(*item) for item in self._quantities.items()]
+        self._get_index = lru_cache(BATCH_ROW_COUNT)(context.detectors.get_index)
         convert = partial(convert_time, mapping=mapping, parser=self.sample_set.time_parser)
         self._convert_time = lru_cache(BATCH_ROW_COUNT)(convert)
 
@@ -134,7 +135,7 @@ class _MappedReader:
 
     def _add_record(self, record: Any) -> None:
         row = _Row(self._record_count, self._get_detector(record))
-        detector = self.sample_set.context.detectors.get_index(row.detector_id)
+        detector = self._get_index(row.detector_id)
         if detector == UNKNOWN_DETECTOR:
             self._rows.append(row)
             return
@@ -200,6 +201,9 @@ class _MappedReader:
         if isinstance(texts, int):
             return lambda _: str(texts)
         expressions = [self._records.compile_expression(key, text) for text in list_texts(texts)]
+
+        if len(expressions) == 1:
+            return lambda record: format_value(expressions[0](record))
 
         def join_texts(record: Any) -> str:
             parts = [format_value(evaluate(record)) for evaluate in expressions]

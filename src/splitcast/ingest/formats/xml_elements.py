@@ -4,9 +4,13 @@ import math
 from collections.abc import Iterator
 from itertools import chain
 from typing import IO, NamedTuple
+from xml.etree.ElementTree import Element, ParseError, fromstring
+
+from lxml import etree
 
 from splitcast.errors import InputError
-from splitcast.ingest.formats.xml_stream import Element, XmlStream, remove_namespaces
+from splitcast.ingest.formats.xml_stream import Element as StreamElement
+from splitcast.ingest.formats.xml_stream import XmlStream
 from splitcast.ingest.samples.cells import quote_text
 from splitcast.ingest.samples.sample_set import ReadContext
 from splitcast.ingest.samples.source import MAX_PERIOD_S
@@ -28,22 +32,25 @@ class Record(NamedTuple):
     cause: str = "malformed"  # of `error`
 
 
-def iterate_records(stream: IO[bytes], names: set[str], context: ReadContext) -> Iterator[Element]:
-    """Yield the complete elements with one of the local `names`, and then free them."""
+def iterate_records(
+    stream: IO[bytes], names: set[str], context: ReadContext
+) -> Iterator[StreamElement]:
+    """Yield the complete elements with one of `names`, and then free them."""
     document = XmlStream(stream, context.source, context.max_cell_count)
     return chain.from_iterable(document.iterate_blocks(names, BLOCK_SIZE, False))
 
 
-def get_name(element: Element) -> str:
-    return str(element.tag.rpartition("}")[2])
-
-
-def prepare_record(record: Element, context: ReadContext) -> None:
-    """Remove the namespaces of a record that will be read. That takes longer than its parsing."""
-    if remove_namespaces(record) > MAX_RECORD_ELEMENT_COUNT:
+def convert_record(record: StreamElement, context: ReadContext) -> Element:
+    """Return a copy in the standard library's tree, in which a search is ten times as fast."""
+    content = etree.tostring(record, with_tail=False)
+    if content.count(b"<") - content.count(b"</") > MAX_RECORD_ELEMENT_COUNT:
         raise InputError(
             f"{context.source} has a record of over {MAX_RECORD_ELEMENT_COUNT:,} XML elements"
         )
+    try:
+        return fromstring(content)
+    except ParseError as error:  # an entity of an external DTD
+        raise InputError(f"{context.source} is not valid XML: {error}") from error
 
 
 def join_text(element: Element | None) -> str:

@@ -13,11 +13,10 @@ from splitcast.ingest.formats.datex_site_table import SiteTable
 from splitcast.ingest.formats.xml_elements import (
     Record,
     check_period,
-    get_name,
+    convert_record,
     iterate_records,
     join_text,
     parse_float,
-    prepare_record,
 )
 from splitcast.ingest.formats.xml_stream import Element
 from splitcast.ingest.samples.cells import encode_column
@@ -68,9 +67,9 @@ def _iterate_records(
     error_codes = {*ERROR_CODES, *context.description.get_error_codes()}
     for element in iterate_records(stream, RECORD_TAGS, context):
         try:
-            if (name := get_name(element)) == "informationStatus":
+            if element.tag == "informationStatus":
                 _check_information_status(join_text(element), context)
-            elif name == "interval":
+            elif element.tag == "interval":
                 start = start or _parse_start(source, context.description.start, parser)
                 yield _parse_sumo_interval(element, start, error_codes)
             elif table:
@@ -89,12 +88,12 @@ def _parse_own_site(
     element: Element, table: SiteTable, sample_set: SampleSet, error_codes: set[float]
 ) -> Record:
     """Of another operator's measurement site, only the id is read."""
-    reference = next(element.iter("{*}measurementSiteReference"), None)
+    reference = next(element.iter("measurementSiteReference"), None)
     site_id = "" if reference is None else reference.get("id", "")
     if site_id and not sample_set.context.detectors.accepts_id(site_id):
         return Record(site_id, ANY_TIME)
-    prepare_record(element, sample_set.context)
-    return parse_site_measurements(element, table, sample_set, error_codes)
+    record = convert_record(element, sample_set.context)
+    return parse_site_measurements(record, table, sample_set, error_codes)
 
 
 def _check_information_status(status: str, context: ReadContext) -> None:

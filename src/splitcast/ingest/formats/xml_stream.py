@@ -3,10 +3,14 @@
 The parser builds the tree block by block, without a Python call per element. After each block, the
 complete records are yielded and removed. The **open path** leads from the root through each last
 child. The parser may still append to its elements, so they are never removed.
+Elements have no namespace, so that one name or XPath fits every version of a schema.
 """
 
+import codecs
+import re
 from collections.abc import Collection, Iterator
 from contextlib import suppress
+from functools import partial
 from typing import IO, Any, TypeAlias
 
 from lxml import etree
@@ -18,6 +22,9 @@ MAX_TAG_SIZE = 1 << 18
 MAX_TREE_ELEMENT_COUNT = 1_000_000
 READ_SIZE = 1 << 16
 CELLS_PER_ELEMENT = 3
+MAX_REPLACED_PREFIX_COUNT = 20
+PREFIX_PATTERN = re.compile(rb"<(/?)[^\s<>/:!?]++:")
+DEFAULT_NAMESPACE_PATTERN = re.compile(rb"""xmlns(?<=\sxmlns)\s*=\s*(?:"[^"<]*"|'[^'<]*')""")
 PARSER_OPTIONS = {
     "resolve_entities": False,
     "no_network": True,
@@ -36,19 +43,18 @@ class XmlStream:
         self.root: Element = None
         self._stream, self._source, self._max_cell_count = stream, source, max_cell_count
         self._element_count = self._kept_count = 0
-        self._tagless_size = 0  # bytes since the last "<"; the parser buffers a whole tag or text
+        self._is_utf16 = stream.read(2) in (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)
 
     def iterate_blocks(
         self, names: Collection[str], block_size: int, keeps_other_elements: bool
     ) -> Iterator[list[Element]]:
-        """Yield, for each block, the outermost complete elements with one of the local `names`."""
-        tags = [f"{{*}}{name}" for name in names]
+        """Yield, for each block, the outermost complete elements with one of `names`."""
         try:
-            parser = etree.XMLPullParser(["start"], tag=self._read_root_tag(), **PARSER_OPTIONS)
-            has_more = True
+            parser = self._create_parser(tag=self._read_root_tag())
+            contents, has_more = self._iterate_content(), True
             while has_more:
                 try:
-                    has_more = self._feed_block(parser, block_size)
+                    has_more = self._feed_block(parser, contents, block_size)
                 finally:  # a limit explains an error better than the parser's message
                     for _, element in parser.read_events():
                         self.root = element if self.root is None else self.root
@@ -56,7 +62,7 @@ class XmlStream:
                 if self.root is None:
                     continue
                 open_path = self._list_open_path() if has_more else []
-                records = _find_records(self.root, tags, open_path)
+                records = _find_records(self.root, names, open_path)
                 yield records
                 for record in records:
                     if (parent := record.getparent()) is not None:
@@ -64,7 +70,7 @@ class XmlStream:
                         parent.remove(record)
                 if not keeps_other_elements:
                     for element in open_path:
-                        if etree.QName(element).localname in names:
+                        if element.tag in names:
                             break
                         del element[:-1]
                 self._kept_count = int(self.root.xpath("count(//*)"))
@@ -74,33 +80,42 @@ class XmlStream:
 
     def _read_root_tag(self) -> str:
         """Only the root gets an event, which is the parser's one way to reveal the tree."""
-        parser, tag = etree.XMLPullParser(["start"], **PARSER_OPTIONS), ""
-        while not tag and (content := self._read_content()):
+        parser = self._create_parser()
+        for content in self._iterate_content():
             with suppress(etree.XMLSyntaxError):  # the second pass reports it
                 parser.feed(content)
             for _, root in parser.read_events():
                 declarations = root.getroottree().docinfo.internalDTD
                 if declarations is not None and declarations.entities():
                     raise ValueError("it declares an entity")
-                tag = f"{{*}}{root.tag.rpartition('}')[2]}"
-                break
+                return str(root.tag)
             if parser.feed_error_log.filter_from_fatals():
                 break
+        return "root"
+
+    def _iterate_content(self) -> Iterator[bytes]:
+        """Yield the document from its start, without the namespaces of its elements."""
         self._stream.seek(0)
-        self._tagless_size = 0
-        return tag or "root"
+        chunks: Iterator[bytes] = iter(partial(self._stream.read, READ_SIZE), b"")
+        if self._is_utf16:
+            chunks = map(str.encode, codecs.iterdecode(chunks, "utf-16"))
+        rest = b""  # from the last "<", since the next chunk may continue that tag
+        for chunk in chunks:
+            content, bracket, tail = (rest + chunk).rpartition(b"<")
+            if len(rest := bracket + tail) > MAX_TAG_SIZE:
+                raise ValueError(f"a tag or a text is longer than {MAX_TAG_SIZE:,} bytes")
+            if content:
+                yield _remove_namespaces(content)
+        yield _remove_namespaces(rest)
 
-    def _read_content(self) -> bytes:
-        content = self._stream.read(READ_SIZE)
-        self._tagless_size = 0 if b"<" in content else self._tagless_size + len(content)
-        if self._tagless_size > MAX_TAG_SIZE:
-            raise ValueError(f"a tag or a text is longer than {MAX_TAG_SIZE:,} bytes")
-        return content
+    def _create_parser(self, **options: str) -> Any:
+        encoding = "UTF-8" if self._is_utf16 else None
+        return etree.XMLPullParser(["start"], encoding=encoding, **PARSER_OPTIONS, **options)
 
-    def _feed_block(self, parser: Any, block_size: int) -> bool:
+    def _feed_block(self, parser: Any, contents: Iterator[bytes], block_size: int) -> bool:
         """Return whether the document continues."""
         for _ in range(block_size // READ_SIZE):
-            if not (content := self._read_content()):
+            if (content := next(contents, None)) is None:
                 self.root = parser.close()
                 return False
             parser.feed(content)
@@ -133,17 +148,18 @@ class XmlStream:
         return path
 
 
-def remove_namespaces(element: Element) -> int:
-    """Give `element` and its descendants their local names, and return their number."""
-    count = 0
-    for item in element.iter("*"):
-        count += 1
-        if (tag := item.tag)[0] == "{":
-            item.tag = tag.rpartition("}")[2]
-    return count
+def _remove_namespaces(content: bytes) -> bytes:
+    """Renaming the parsed elements would take a Python call for each, and triple the time."""
+    for _ in range(MAX_REPLACED_PREFIX_COUNT):  # a literal is replaced five times as fast
+        if not (match := PREFIX_PATTERN.search(content)):
+            break
+        content = content.replace(match[0], b"<" + match[1])
+    else:
+        content = PREFIX_PATTERN.sub(rb"<\1", content)
+    return DEFAULT_NAMESPACE_PATTERN.sub(b"", content)
 
 
-def _find_records(root: Element, tags: list[str], open_path: list[Element]) -> list[Element]:
+def _find_records(root: Element, tags: Collection[str], open_path: list[Element]) -> list[Element]:
     return [
         element
         for element in (root.iter(*tags) if tags else ())

@@ -13,7 +13,7 @@ from splitcast.ingest.formats.expressions import (
     match_pattern,
     replace_pattern,
 )
-from splitcast.ingest.formats.xml_stream import Element, XmlStream, remove_namespaces
+from splitcast.ingest.formats.xml_stream import Element, XmlStream
 from splitcast.ingest.samples.mapping import FeedMapping, list_texts
 from splitcast.ingest.samples.sample_set import ReadContext
 
@@ -60,11 +60,8 @@ class XPathReader:
         self.outer_record_count = 0
         for elements in document.iterate_blocks(self._streamed_names, BLOCK_SIZE, True):
             self._document_values.clear()
-            if elements:
-                remove_namespaces(document.root)
             for element in elements:
                 yield from self._select_records(element, 0)
-        remove_namespaces(document.root)
         self._document_values.clear()
         if not self._streamed_names:
             yield from self._select_records(document.root, 0)
