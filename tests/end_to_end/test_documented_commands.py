@@ -5,7 +5,9 @@ import re
 import shlex
 import signal
 import time
+from contextlib import ExitStack, contextmanager
 from datetime import UTC, datetime, timedelta
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -16,10 +18,14 @@ from tests.support.cluster import (
     run_command,
     wait_until,
 )
+from tests.support.datex import Value, format_site_table
+from tests.support.feed_servers import MOSQUITTO, format_reply, run_broker, run_feed_server
 from tests.support.replicas import list_replicas, post_reading
-from tests.test_documentation import PAGES
+from tests.test_documentation import PAGES, ROOT
 
 EXAMPLE = re.compile(r"(?:^|\$\()splitcast site ([a-z-]+) \S+([^#)\n]*)", re.MULTILINE)
+FLOWS_JSON = """{"stations": [{"id": "a0", "end": "2024-01-10T07:31:00Z",
+    "lanes": [{"number": 1, "rate": 720, "mph": 61, "status": "ok"}]}]}"""
 OFFLINE_COMMANDS = ("init", "run", "restore", "force-recovery")
 # test_signed_membership.py runs the examples that need a maintainer.
 MEMBERSHIP_PLACEHOLDER = re.compile("INVITATION|--trust FINGERPRINT")
@@ -35,6 +41,32 @@ def list_examples():
         for name, options in examples
         if name not in OFFLINE_COMMANDS and not MEMBERSHIP_PLACEHOLDER.search(options)
     ]
+
+
+@contextmanager
+def run_example_feeds(directory):
+    """Yield the replacement of each address and path in the examples of pulled sources."""
+
+    def answer_request(request):
+        if request.path.startswith("/sites"):
+            return format_reply(format_site_table(3, [Value("Flow", 60)]))
+        return format_reply(FLOWS_JSON)
+
+    (directory / "incoming").mkdir()
+    (directory / "agency.key").write_text("example")
+    (directory / "flows.json").write_text(FLOWS_JSON)
+    mapping = re.search(r"(?s)```toml\n(.*?)```", (ROOT / "docs" / "mappings.md").read_text())[1]
+    (directory / "flows.toml").write_text(mapping)
+    with ExitStack() as stack:
+        feed = stack.enter_context(run_feed_server(answer_request))
+        # Without Mosquitto, the source only reports that this server is no broker.
+        broker = stack.enter_context(run_broker(directory)) if MOSQUITTO else feed
+        yield {
+            "https://feeds.example.org": feed.url,
+            "mqtt://broker.example.org": f"mqtt://{urlsplit(broker.url).netloc}",
+            "/etc/splitcast/": "",
+            "/srv/": "",
+        }
 
 
 def run_example(name, options, site_directory, directory):
@@ -75,7 +107,10 @@ def check_health(replica):
 
 @pytest.mark.parametrize("arguments", [(), ("--site-replicas", "a", 3)], ids=["alone", "replicas"])
 def test_site_trains_stores_and_restarts_after_the_examples(tmp_path, arguments):
-    with run_cluster(create_two_site_region(tmp_path, *arguments)) as cluster:
+    with (
+        run_example_feeds(tmp_path) as replacements,
+        run_cluster(create_two_site_region(tmp_path, *arguments)) as cluster,
+    ):
         cluster.wait_until_joint()
         site = cluster.sites["a"]
         (tmp_path / "detectors.csv").write_text("detector_id\na0\na1\na2\na3\na4\na5\n")
@@ -83,6 +118,9 @@ def test_site_trains_stores_and_restarts_after_the_examples(tmp_path, arguments)
         for name, options in list_examples():
             if name == "revoke-token":  # the site must also start with the token
                 restart_site(cluster)
+            for text, replacement in replacements.items():
+                options = options.replace(text, replacement)
+            assert name != "source" or "example" not in options
             run_example(name, options, site.directory, tmp_path)
         check_health(site)
         restart_site(cluster)

@@ -92,8 +92,9 @@ def test_example_gives_the_expected_rows(name):
             "where = \"matches(@id, 'D-.')\"",
         ),
         (f"\ufeffid;t;n\r\n\r\na;{TIME};7\r\n", 'format = "csv"'),
+        (f"Loops\nid,t,n\na,{TIME},7", 'format = "csv"\nheader_rows = 2'),
     ],
-    ids=["object", "array", "keys", "arrays", "classes", "local", "namespace", "csv"],
+    ids=["object", "array", "keys", "arrays", "classes", "local", "namespace", "csv", "title"],
 )
 def test_other_shapes(document, mapping_text):
     assert get_values(parse_document(document, mapping_text)) == {(START, "a", "flow"): 7}

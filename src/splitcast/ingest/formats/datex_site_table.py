@@ -13,6 +13,7 @@ from splitcast.ingest.formats.xml_elements import (
     join_text,
     parse_float,
 )
+from splitcast.ingest.formats.xml_stream import get_name
 from splitcast.ingest.samples.sample_set import ReadContext
 
 ALL_LANES = "allLanesCompleteCarriageway"
@@ -52,7 +53,7 @@ def read_site_table(stream: IO[bytes], context: ReadContext) -> tuple[SiteTable,
     tags = {"measurementSiteRecord", "measurementSite", "siteMeasurements"}
     try:
         for record in iterate_records(stream, tags, context):
-            if record.tag == "siteMeasurements":
+            if get_name(record) == "siteMeasurements":
                 has_measurements = True
             elif context.detectors.accepts_id(site_id := record.get("id", "")):
                 table[site_id] = _parse_site(convert_record(record, context))

@@ -8,7 +8,7 @@ import csv
 import io
 import json
 from collections.abc import Iterator
-from itertools import chain, islice
+from itertools import chain, islice, zip_longest
 from typing import IO, Any
 
 import jmespath
@@ -163,10 +163,10 @@ def _parse_line(line: str) -> Any:
 
 def _iterate_rows(lines: Iterator[str], header_row_count: int) -> Iterator[dict[str, Any] | None]:
     """`_row` has the cells by position, and `_cells` has each with the labels above it."""
-    first_line = next(filter(str.strip, lines), "")
-    reader = csv.reader(chain([first_line], lines), delimiter=max(DELIMITERS, key=first_line.count))
+    head = list(islice(filter(str.strip, lines), header_row_count + 1))
+    reader = csv.reader(chain(head, lines), delimiter=max(DELIMITERS, key="".join(head).count))
     rows = (cells for row in reader if any(cells := [cell.strip() for cell in row]))
-    headers = [list(labels) for labels in zip(*islice(rows, header_row_count), strict=False)]
+    headers = list(map(list, zip_longest(*islice(rows, header_row_count), fillvalue="")))
     for row in rows:
         if any(row[len(headers) or len(row) :]):
             yield None

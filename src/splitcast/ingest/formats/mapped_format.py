@@ -26,6 +26,10 @@ BATCH_ROW_COUNT = 5000
 MAX_NUMBER_ERROR_COUNT = 10_000
 MAX_VALUE = 1e30  # fits into a float32
 CELLS_PER_ROW = 5
+LINE_ERRORS = {
+    "jsonl": 'the line is not one JSON value; for a single document, set format = "json"',
+    "csv": "the row has more cells than the header; check the mapping's header_rows",
+}
 
 
 @dataclass(slots=True)
@@ -97,7 +101,7 @@ class _MappedReader:
         for record in self._records.iterate_records(stream):
             self._record_count += 1
             if record is None:
-                self._rows.append(_Row(self._record_count, error="the line is not readable"))
+                self._rows.append(_Row(self._record_count, error=LINE_ERRORS[self._mapping.format]))
             elif self._is_selected(record):
                 self._add_record(record)
             row_count = max(self._record_count, self._row_count + len(self._rows))

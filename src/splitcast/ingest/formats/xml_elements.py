@@ -10,7 +10,7 @@ from lxml import etree
 
 from splitcast.errors import InputError
 from splitcast.ingest.formats.xml_stream import Element as StreamElement
-from splitcast.ingest.formats.xml_stream import XmlStream
+from splitcast.ingest.formats.xml_stream import XmlStream, remove_namespaces
 from splitcast.ingest.samples.cells import quote_text
 from splitcast.ingest.samples.sample_set import ReadContext
 from splitcast.ingest.samples.source import MAX_PERIOD_S
@@ -35,20 +35,20 @@ class Record(NamedTuple):
 def iterate_records(
     stream: IO[bytes], names: set[str], context: ReadContext
 ) -> Iterator[StreamElement]:
-    """Yield the complete elements with one of `names`, and then free them."""
+    """Yield the complete elements with one of the local `names`, and then free them."""
     document = XmlStream(stream, context.source, context.max_cell_count)
     return chain.from_iterable(document.iterate_blocks(names, BLOCK_SIZE, False))
 
 
 def convert_record(record: StreamElement, context: ReadContext) -> Element:
-    """Return a copy in the standard library's tree, in which a search is ten times as fast."""
-    content = etree.tostring(record, with_tail=False)
+    """Return a copy without namespaces, in the standard library's tree, whose search is faster."""
+    content = etree.tostring(record, encoding="UTF-8", with_tail=False)
     if content.count(b"<") - content.count(b"</") > MAX_RECORD_ELEMENT_COUNT:
         raise InputError(
             f"{context.source} has a record of over {MAX_RECORD_ELEMENT_COUNT:,} XML elements"
         )
     try:
-        return fromstring(content)
+        return fromstring(remove_namespaces(content))
     except ParseError as error:  # an entity of an external DTD
         raise InputError(f"{context.source} is not valid XML: {error}") from error
 

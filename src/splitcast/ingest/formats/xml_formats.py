@@ -18,7 +18,7 @@ from splitcast.ingest.formats.xml_elements import (
     join_text,
     parse_float,
 )
-from splitcast.ingest.formats.xml_stream import Element
+from splitcast.ingest.formats.xml_stream import Element, get_name
 from splitcast.ingest.samples.cells import encode_column
 from splitcast.ingest.samples.sample_set import ReadContext, SampleSet
 from splitcast.ingest.samples.samples import ERROR_CODES, QUANTITIES, InputFacts, create_samples
@@ -67,9 +67,9 @@ def _iterate_records(
     error_codes = {*ERROR_CODES, *context.description.get_error_codes()}
     for element in iterate_records(stream, RECORD_TAGS, context):
         try:
-            if element.tag == "informationStatus":
+            if (name := get_name(element)) == "informationStatus":
                 _check_information_status(join_text(element), context)
-            elif element.tag == "interval":
+            elif name == "interval":
                 start = start or _parse_start(source, context.description.start, parser)
                 yield _parse_sumo_interval(element, start, error_codes)
             elif table:
@@ -88,7 +88,7 @@ def _parse_own_site(
     element: Element, table: SiteTable, sample_set: SampleSet, error_codes: set[float]
 ) -> Record:
     """Of another operator's measurement site, only the id is read."""
-    reference = next(element.iter("measurementSiteReference"), None)
+    reference = next(element.iter("{*}measurementSiteReference"), None)
     site_id = "" if reference is None else reference.get("id", "")
     if site_id and not sample_set.context.detectors.accepts_id(site_id):
         return Record(site_id, ANY_TIME)

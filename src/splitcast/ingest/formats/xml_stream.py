@@ -3,12 +3,11 @@
 The parser builds the tree block by block, without a Python call per element. After each block, the
 complete records are yielded and removed. The **open path** leads from the root through each last
 child. The parser may still append to its elements, so they are never removed.
-Elements have no namespace, so that one name or XPath fits every version of a schema.
 """
 
 import codecs
 import re
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from functools import partial
 from typing import IO, Any, TypeAlias
@@ -39,7 +38,15 @@ Element: TypeAlias = Any  # lxml has no type annotations
 class XmlStream:
     """Reads one document. `root` holds what has been read, without the yielded records."""
 
-    def __init__(self, stream: IO[bytes], source: str, max_cell_count: int | None = None) -> None:
+    def __init__(
+        self,
+        stream: IO[bytes],
+        source: str,
+        max_cell_count: int | None,
+        transform: Callable[[bytes], bytes] = bytes,
+    ) -> None:
+        """`transform` is applied to the text, in pieces that split no tag."""
+        self._transform = transform
         self.root: Element = None
         self._stream, self._source, self._max_cell_count = stream, source, max_cell_count
         self._element_count = self._kept_count = 0
@@ -48,7 +55,8 @@ class XmlStream:
     def iterate_blocks(
         self, names: Collection[str], block_size: int, keeps_other_elements: bool
     ) -> Iterator[list[Element]]:
-        """Yield, for each block, the outermost complete elements with one of `names`."""
+        """Yield, for each block, the outermost complete elements with one of the local `names`."""
+        tags = [f"{{*}}{name}" for name in names]
         try:
             parser = self._create_parser(tag=self._read_root_tag())
             contents, has_more = self._iterate_content(), True
@@ -62,7 +70,7 @@ class XmlStream:
                 if self.root is None:
                     continue
                 open_path = self._list_open_path() if has_more else []
-                records = _find_records(self.root, names, open_path)
+                records = _find_records(self.root, tags, open_path)
                 yield records
                 for record in records:
                     if (parent := record.getparent()) is not None:
@@ -70,7 +78,7 @@ class XmlStream:
                         parent.remove(record)
                 if not keeps_other_elements:
                     for element in open_path:
-                        if element.tag in names:
+                        if get_name(element) in names:
                             break
                         del element[:-1]
                 self._kept_count = int(self.root.xpath("count(//*)"))
@@ -88,13 +96,13 @@ class XmlStream:
                 declarations = root.getroottree().docinfo.internalDTD
                 if declarations is not None and declarations.entities():
                     raise ValueError("it declares an entity")
-                return str(root.tag)
+                return f"{{*}}{get_name(root)}"
             if parser.feed_error_log.filter_from_fatals():
                 break
         return "root"
 
     def _iterate_content(self) -> Iterator[bytes]:
-        """Yield the document from its start, without the namespaces of its elements."""
+        """Yield the document from its start."""
         self._stream.seek(0)
         chunks: Iterator[bytes] = iter(partial(self._stream.read, READ_SIZE), b"")
         if self._is_utf16:
@@ -105,8 +113,8 @@ class XmlStream:
             if len(rest := bracket + tail) > MAX_TAG_SIZE:
                 raise ValueError(f"a tag or a text is longer than {MAX_TAG_SIZE:,} bytes")
             if content:
-                yield _remove_namespaces(content)
-        yield _remove_namespaces(rest)
+                yield self._transform(content)
+        yield self._transform(rest)
 
     def _create_parser(self, **options: str) -> Any:
         encoding = "UTF-8" if self._is_utf16 else None
@@ -148,8 +156,12 @@ class XmlStream:
         return path
 
 
-def _remove_namespaces(content: bytes) -> bytes:
-    """Renaming the parsed elements would take a Python call for each, and triple the time."""
+def get_name(element: Element) -> str:
+    return str(element.tag.rpartition("}")[2])
+
+
+def remove_namespaces(content: bytes) -> bytes:
+    """Renaming the parsed elements instead would take a Python call for each."""
     for _ in range(MAX_REPLACED_PREFIX_COUNT):  # a literal is replaced five times as fast
         if not (match := PREFIX_PATTERN.search(content)):
             break

@@ -13,7 +13,7 @@ from splitcast.ingest.formats.expressions import (
     match_pattern,
     replace_pattern,
 )
-from splitcast.ingest.formats.xml_stream import Element, XmlStream
+from splitcast.ingest.formats.xml_stream import Element, XmlStream, remove_namespaces
 from splitcast.ingest.samples.mapping import FeedMapping, list_texts
 from splitcast.ingest.samples.sample_set import ReadContext
 
@@ -56,7 +56,9 @@ class XPathReader:
         return evaluate_once if ABSOLUTE_PATH_PATTERN.fullmatch(text) else evaluate_path
 
     def iterate_records(self, stream: IO[bytes]) -> Iterator[Element]:
-        document = XmlStream(stream, self._context.source, self._context.max_cell_count)
+        document = XmlStream(
+            stream, self._context.source, self._context.max_cell_count, remove_namespaces
+        )
         self.outer_record_count = 0
         for elements in document.iterate_blocks(self._streamed_names, BLOCK_SIZE, True):
             self._document_values.clear()

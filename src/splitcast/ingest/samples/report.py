@@ -131,6 +131,8 @@ class ParsedReadings:
 
     def describe_rejections(self) -> list[str]:
         """Return a line per cause with its count and first example."""
+        if self.facts.is_mapped and not (self.accepted_count or self.rejection_counts):
+            return ["the mapping selects no record; check its records and where"]
         examples = {item.cause: item for item in sorted(self.findings.rejections, reverse=True)}
         return [
             f"{count:,} rejected as {cause}, such as row {examples[cause].row}: "
