@@ -228,7 +228,7 @@ def test_large_site_is_built_by_child_processes(store, tmp_path, monkeypatch, bu
     if not can_write:
         (tmp_path / HISTORY_DIRECTORY).write_bytes(b"")
     Site(store).check_history()
-    assert built_ids == list(PARTITION[: 1 if can_write else 3])
+    assert built_ids == ([] if can_write else list(PARTITION))
 
 
 def test_expired_readings_still_mask_a_detector_that_moves_to_another_block(store, tmp_path):

@@ -16,13 +16,14 @@ PR_SET_THP_DISABLE = 41
 SHORT_SWITCH_INTERVAL_S, LONG_SWITCH_INTERVAL_S = 0.0005, 0.025
 
 
-def configure_process() -> None:
+def configure_process(heap_block_bytes: int = 2 << 20) -> None:
+    """An allocation under `heap_block_bytes` reuses freed memory, instead of a new mapping."""
     libc = ctypes.CDLL(None)
     # Keep a step's temporary arrays in the heap, instead of faulting them in on every step.
     if hasattr(libc, "mallopt"):
         libc.mallopt(M_ARENA_MAX, 1)
-        libc.mallopt(M_MMAP_THRESHOLD, 2 << 20)
-        libc.mallopt(M_TRIM_THRESHOLD, 8 << 20)
+        libc.mallopt(M_MMAP_THRESHOLD, heap_block_bytes)
+        libc.mallopt(M_TRIM_THRESHOLD, 4 * heap_block_bytes)
     # NumPy requests huge pages for the history, which gains nothing from them. A virtual machine
     # may return its free ones to the host, and the first access to one then takes about 20 ms.
     libc.prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0)

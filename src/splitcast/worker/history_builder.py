@@ -35,9 +35,10 @@ from splitcast.worker.history_reader import (
 )
 from splitcast.worker.screening_file import ScreeningFile
 
-BATCH_BLOCK_COUNT = 16  # that share one pass over the store; each needs 32 MB until it is saved
+BATCH_BLOCK_COUNT = 20  # that share one pass over the store; each needs 32 MB until it is saved
 MAX_PROCESS_COUNT = 4
 POLL_PERIOD_S = 0.25
+HEAP_BLOCK_BYTES = 9 << 20  # above the size of a chunk of 20,000 detectors
 
 
 class _Job(Struct):
@@ -117,7 +118,7 @@ def _run_job(state_directory: Path, job: _Job) -> None:
 if __name__ == "__main__":
     _directory, _descriptor, _parent_pid = sys.argv[1:]
     end_with_parent(int(_parent_pid))
-    configure_process()
+    configure_process(HEAP_BLOCK_BYTES)
     _content = os.pread(int(_descriptor), os.fstat(int(_descriptor)).st_size, 0)
     os.closerange(3, os.sysconf("SC_OPEN_MAX"))  # the worker's channel must end with the worker
     os.nice(5)  # steps come first

@@ -40,6 +40,9 @@ from splitcast.system.files import PRIVATE_MODE
 HISTORY_DIRECTORY = "history"
 PAGE_SIZE = 4096  # also the size from which an array gets an extent
 COMPARED_SIZE = 1024 * PAGE_SIZE
+MAX_WRITE_SIZE = (
+    16 * PAGE_SIZE
+)  # Linux caches a write as one folio, which a later one dirties whole
 MIN_FREE_BYTES = 256 << 20  # beside the file, since the stores need the space more
 _PICKLED_NAMES = {"dtype", "ndarray", "scalar", "_reconstruct", "_frombuffer"}
 
@@ -272,7 +275,7 @@ def _write_changed_pages(file: io.FileIO, array: _Bytes, offset: int) -> None:
 
 def _write_array(file: io.FileIO, array: _Bytes, offset: int) -> None:
     while len(array):
-        count = os.pwrite(file.fileno(), array.data, offset)
+        count = os.pwrite(file.fileno(), array[:MAX_WRITE_SIZE].data, offset)
         array, offset = array[count:], offset + count
 
 

@@ -13,7 +13,7 @@ Only the first is limited to one post, and it waits for none of the others.
 import logging
 import threading
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
@@ -119,6 +119,7 @@ class HistoryLoader:
                 self._loaded_end = previous._loaded_end
             self._find_future_timestamp()
         self._recent_version = self._loaded_version  # load_recent_writes skips those up to it
+        self._build_steps: Iterator[None] = iter(())  # what load_first_blocks has left
         self._applied_version = 0  # the last one that load_recent_writes has added completely
         for block in history.blocks:
             if not (state := previous and previous._states.get(block)):
@@ -170,7 +171,12 @@ class HistoryLoader:
             self._load_files(self._list_unloaded_blocks(), after_span)
             blocks = [block for block in self.history.blocks if not block.is_loaded]
             if self._is_large(blocks):
-                blocks = blocks[:1] if len(blocks) == len(self.history.blocks) else []
+                self._build_steps = self._build_in_processes(blocks)
+                for _ in self._build_steps:
+                    if any(block.is_loaded for block in self.history.blocks):
+                        return
+                    after_span()
+                blocks = [block for block in blocks if not block.is_loaded][:1]
             self._build_blocks(blocks, after_span)
 
     def update_blocks(self) -> None:
@@ -180,6 +186,7 @@ class HistoryLoader:
         profiles and screening then equal those of a site that has no history files.
         """
         with self._locks.building:
+            deque(self._build_steps, maxlen=0)
             self._load_files(self._list_unloaded_blocks(), self.load_changes)
             rewrite_version = self._store.get_rewrite_version()
             if rewrite_version != self._rewrite_version:
@@ -192,9 +199,9 @@ class HistoryLoader:
                     self._find_future_timestamp()
             for block in blocks:
                 self._states[block].is_outdated = True
-                self._states[block].file.delete_files()
             if self._is_large(blocks) and not self._is_read_only:
-                blocks = self._build_in_processes(blocks)
+                deque(self._build_in_processes(blocks), maxlen=0)
+                blocks = [block for block in blocks if self._needs_build(block)]
             self._build_blocks(blocks, self.load_changes)
             self._rewrite_version = rewrite_version
 
@@ -343,14 +350,16 @@ class HistoryLoader:
             self._adopt_candidates(candidates, after_span)
 
     def _build_blocks(self, blocks: Sequence[History], after_span: Callable[[], object]) -> None:
+        for block in blocks:
+            self._states[block].file.delete_files()
         built = build_blocks(self._store, self.history.detector_ids, blocks, after_span)
         for block, (history, digests) in zip(blocks, built, strict=True):
-            self._states[block].file.delete_files()
             self._adopt_candidates([_Candidate(block, history, digests, False)], after_span)
 
-    def _build_in_processes(self, blocks: list[History]) -> list[History]:
-        """Load each block when its file appears. Return those that still need to be built."""
-        waiting = set(blocks)
+    def _build_in_processes(self, blocks: list[History]) -> Iterator[None]:
+        """Load each block when its file appears. Yield a few times a second."""
+        for block in (waiting := set(blocks)):
+            self._states[block].file.delete_files()
         polls = run_builder_processes(self._state_directory, self.history.detector_ids, blocks)
         with closing(polls):
             for _ in polls:
@@ -358,7 +367,7 @@ class HistoryLoader:
                 ready = [block for block in waiting if self._states[block].file.index_path.exists()]
                 waiting.difference_update(ready)
                 self._load_files(ready, self.load_changes)
-        return [block for block in blocks if self._needs_build(block)]
+                yield
 
     def _adopt_candidates(
         self, candidates: list[_Candidate], after_span: Callable[[], object]

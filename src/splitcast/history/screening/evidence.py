@@ -37,6 +37,8 @@ def find_rescaling(
     """
     for factor in {*_list_unit_factors(offset, interval_s)} - {*learned}:
         recent = flows.read_rows(range(row + 1 - MAX_PROOF_ROWS, row + 1))
+        if factor < 1 and not (np.rint(recent) != recent)[recent > 0].any():
+            continue  # only fractions prove a smaller unit
         counts = recent[-1][recent[-1] > 0]
         for row_count in range(2, MAX_PROOF_ROWS + 2):
             if not has_whole_values(counts / factor):

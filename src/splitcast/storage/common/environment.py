@@ -8,7 +8,7 @@ import fcntl
 import os
 import tempfile
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 from pathlib import Path
 
@@ -23,6 +23,7 @@ from splitcast.storage.common.lock_file import (
     create_mapped_file,
     remove_unsafe_lock_file,
 )
+from splitcast.storage.common.page_cache import evict_offsets, find_large_value, prefetch_offsets
 from splitcast.storage.common.structure import StructureError, read_meta_page, verify_pages
 from splitcast.system.files import sync_directory
 
@@ -129,6 +130,24 @@ class Environment:
                 self._marker.write_id(transaction.id() - 1)
             if self._syncs_marker:
                 self._marker.sync_file()
+
+    def find_values(self, keys: Iterable[bytes]) -> list[range]:
+        """Return the file offsets of those committed values of `keys` that are large."""
+        with self._data_path.open("rb", 0) as file:
+            return [
+                x for key in keys if (x := find_large_value(file.fileno(), self._map_size, key))
+            ]
+
+    def prefetch_value(self, key: bytes) -> None:
+        with suppress(OSError), self._data_path.open("rb", 0) as file:
+            prefetch_offsets(file.fileno(), find_large_value(file.fileno(), self._map_size, key))
+
+    def evict_values(self, values: list[range]) -> None:
+        """Drop a result of `find_values` from the page cache, once a commit has replaced it."""
+        self.unmap_pages()
+        with suppress(OSError), self._data_path.open("rb", 0) as file:
+            for offsets in values:
+                evict_offsets(file.fileno(), offsets)
 
     def unmap_pages(self) -> None:
         """Replace the memory map, so that pages read once do not stay in the resident set.

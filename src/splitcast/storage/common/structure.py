@@ -19,6 +19,7 @@ MAX_KEY_SIZE = 511
 BRANCH_PAGE, LEAF_PAGE, OVERFLOW_PAGE, META_PAGE = 1, 2, 4, 8
 OVERFLOW_NODE = 1
 INTEGER_KEYS = 8
+MAX_PREFETCH_BYTES = 64 << 20
 PREFETCH_SIZE = 128 << 10  # Linux may cut a longer request to the readahead size of the device
 
 # Nodes fill the page from `upper` to its end; their offsets follow the header up to `lower`.
@@ -91,7 +92,7 @@ def verify_pages(descriptor: int, meta: np.void, value_limit: int | None) -> Non
     """Check both trees of the commit `meta`, and that each page is used or free exactly once.
 
     Each large value costs one read, so only the headers of the last `value_limit` are checked.
-    Those values are also loaded into the page cache, which LMDB would do one page at a time.
+    Their last MAX_PREFETCH_BYTES are loaded into the page cache, which LMDB would do page by page.
     """
     _verify_trees(_PageReader(descriptor, int(meta["free"]["page_size"])), meta, value_limit)
 
@@ -114,7 +115,8 @@ def _verify_trees(pages: "_PageReader", meta: np.void, value_limit: int | None) 
         # A value that shrinks within one transaction keeps its pages, as only its header shows.
         is_exact = counts.sum() == meta["main"]["page_counts"][2]
         checked = slice(-value_limit if value_limit and is_exact else 0, None)
-        pages.prefetch_pages(numbers[checked], counts[checked])
+        is_prefetched = counts[checked][::-1].cumsum()[::-1] * pages.page_size <= MAX_PREFETCH_BYTES
+        pages.prefetch_pages(numbers[checked], np.where(is_prefetched, counts[checked], 1))
         actual_counts = pages.read_overflow_counts(numbers[checked])
         _require(actual_counts >= counts[checked], "has an invalid overflow page")
         counts[checked] = actual_counts

@@ -22,7 +22,7 @@ Format 1 had only c, e, m and v, format 2 no stamps, and format 3 no a, s or u a
 v. `migration.py` reads the first two. The first write marks a store as format 4.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import cached_property
 from itertools import chain, takewhile
 from pathlib import Path
@@ -64,6 +64,7 @@ PULLED_PREFIX = b"s"
 REVISION_PREFIX = b"u"
 VERSION_PREFIX = b"v"
 CONTENT_PREFIXES = (CHUNK_PREFIX, LAYERS_PREFIX, PARTS_PREFIX)
+LARGE_VALUE_BYTES = 32_768
 INTEGER_SIZE = 8
 MIN_INDEX, MAX_INDEX = -(1 << 63), (1 << 63) - 1
 
@@ -150,12 +151,20 @@ class Records:
     """
 
     def __init__(
-        self, transaction: lmdb.Transaction, directory: Path, interval_s: int, is_read_only: bool
+        self,
+        transaction: lmdb.Transaction,
+        directory: Path,
+        interval_s: int,
+        is_read_only: bool,
+        prefetch_value: Callable[[bytes], None] | None = None,
     ) -> None:
         self.interval_s = interval_s
         self.chunk_span_s = interval_s * CHUNK_INTERVALS
         self.transaction = transaction
         self.read_count = 0  # of chunks, whose pages are now mapped
+        self.read_byte_count = 0  # of their values
+        self.large_keys: set[bytes] = set()  # that got a value of at least LARGE_VALUE_BYTES
+        self._prefetch_value = prefetch_value
         self.is_read_only = is_read_only
         self._directory = directory
         self._has_new_version = False
@@ -251,7 +260,10 @@ class Records:
     def read_base_chunk(self, index: int) -> Chunk | None:
         """Return the chunk without its appendices."""
         self.read_count += 1
+        if self._prefetch_value:
+            self._prefetch_value(get_key(CHUNK_PREFIX, index))
         chunk = self._read_record(get_key(CHUNK_PREFIX, index), Chunk)
+        self.read_byte_count += chunk.count_value_bytes() if chunk else 0
         return chunk and migration.convert_chunk(chunk)
 
     def read_appendices(self, index: int, start: int = MIN_INDEX) -> list[Appendix]:
@@ -543,6 +555,8 @@ class Records:
             self.transaction.delete(key)
             return b""
         self.transaction.put(key, value := add_checksum(msgpack.encode(record)))
+        if len(value) >= LARGE_VALUE_BYTES:
+            self.large_keys.add(key)
         return value[:CHECKSUM_SIZE]
 
     def _scan_span(self, prefix: bytes, start: int | None, end: int | None) -> Iterator[bytes]:

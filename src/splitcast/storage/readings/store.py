@@ -34,6 +34,7 @@ from splitcast.storage.readings.records import (
     CHUNK_PREFIX,
     CONTENT_PREFIXES,
     EXPIRY_PREFIX,
+    LARGE_VALUE_BYTES,
     MAX_INDEX,
     METADATA_KEY,
     MIN_INDEX,
@@ -88,6 +89,7 @@ class ReadingStore:
             allows_read_only=allows_read_only,
         )
         self._mapped_chunk_count = 0
+        self._has_large_chunks = False  # which the opening of the store has not prefetched
         self._writes: dict[int, Chunk] = {}  # by version: all that a post to this process changed
         self._writes_lock = threading.Lock()
         self.written_version = 0  # after this process's last operation, and so durable
@@ -298,10 +300,15 @@ class ReadingStore:
     def open_records(self, is_read_only: bool = True) -> Iterator[Records]:
         environment = self.environment
         with environment.begin_read() if is_read_only else environment.begin_write() as transaction:
-            records = Records(transaction, self._directory, self.interval_s, is_read_only)
+            prefetch = environment.prefetch_value if self._has_large_chunks else None
+            records = Records(transaction, self._directory, self.interval_s, is_read_only, prefetch)
             yield records
+            replaced = environment.find_values(records.large_keys) if records.large_keys else []
+        self._has_large_chunks |= records.read_byte_count > records.read_count * LARGE_VALUE_BYTES
         self._mapped_chunk_count += records.read_count
-        if self._mapped_chunk_count >= MAX_MAPPED_CHUNK_COUNT:
+        if replaced:
+            environment.evict_values(replaced)
+        elif self._mapped_chunk_count >= MAX_MAPPED_CHUNK_COUNT:
             self._mapped_chunk_count = 0
             environment.unmap_pages()
 
