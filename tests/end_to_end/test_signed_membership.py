@@ -73,6 +73,8 @@ def test_running_replicas_adopt_signatures_and_follow_a_removal(tmp_path):
             file_path.write_bytes(older)
             wait_until(lambda: "manifest_refused" in list_problem_codes(replicas[0]))
             assert get_json(replicas[0], "/v1/status")["neighbors"] == {}
+            invoke(f"site join sites/a {MANIFEST} --stop-following")
+            wait_until(lambda: "manifest_refused" not in list_problem_codes(replicas[0]))
 
 
 class _ProxyHandler(socketserver.StreamRequestHandler):

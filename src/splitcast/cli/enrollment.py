@@ -51,6 +51,7 @@ from splitcast.settings.replica_settings import read_replica_settings
 from splitcast.settings.site_configuration import (
     API_CERTIFICATE_FILE,
     SETTINGS_FILE,
+    SUBSCRIPTION_FILE,
     get_api_url,
     is_loopback,
     load_site_configuration,
@@ -58,6 +59,7 @@ from splitcast.settings.site_configuration import (
     write_settings,
 )
 from splitcast.settings.subscription import read_subscription
+from splitcast.system.files import sync_directory
 
 DETECTORS_HELP = (
     "CSV of all the site's detectors: detector_id, optional latitude and longitude, and name, "
@@ -288,12 +290,17 @@ def update_site(directory: Path, detectors: Path | None, qualify_ids: bool, **ad
 @directory_argument
 @click.argument("source", metavar="MANIFEST_OR_URL")
 @click.option("--trust", metavar="FINGERPRINT", help="With a URL: the maintainer's fingerprint.")
-def join_region(directory: Path, source: str, trust: str | None, **options: Any) -> None:
+@click.option("--stop-following", is_flag=True, help="With a file: stop polling for revisions.")
+def join_region(
+    directory: Path, source: str, trust: str | None, stop_following: bool, **options: Any
+) -> None:
     """Review a manifest and approve the neighbors that get embeddings.
 
     With the URL of signed revisions, the running site also follows later ones.
     """
     if is_url(source):
+        if stop_following:
+            raise click.UsageError("--stop-following needs a manifest's file, not a URL")
         join_signed_region(directory, source, trust, options)
         return
     if trust is not None or any(options[str(option.name)] for option in SUBSCRIPTION_OPTIONS):
@@ -321,10 +328,14 @@ def join_region(directory: Path, source: str, trust: str | None, **options: Any)
             err=True,
         )
     selected = select_recipients(recipients, options["approve"], options["yes"])
-    change_peers(
-        directory,
-        lambda files: install_manifest(files, _review_newer_manifest(files, manifest), selected),
-    )
+
+    def install_files(files: Path) -> None:
+        install_manifest(files, _review_newer_manifest(files, manifest), selected)
+        if stop_following:
+            (files / SUBSCRIPTION_FILE).unlink(missing_ok=True)
+            sync_directory(files)
+
+    change_peers(directory, install_files)
 
 
 def _review_newer_manifest(files: Path, manifest: Manifest) -> Manifest:

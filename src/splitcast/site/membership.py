@@ -1,38 +1,75 @@
-"""Starts the poll for signed revisions once the site follows them, at no cost until then."""
+"""Schedules the polls for signed revisions once the site follows them, at no cost until then."""
 
-import threading
+import asyncio
+import random
+import signal
+from contextlib import suppress
 from typing import TYPE_CHECKING
 
 from splitcast.schema.problems import Problem
 from splitcast.server.site_server import SiteServer
-from splitcast.settings.subscription import get_subscription
+from splitcast.settings.subscription import (
+    MANIFEST_NOT_REFRESHED,
+    Subscription,
+    describe_problem,
+    get_subscription,
+)
 from splitcast.system.threads import start_thread
 
 if TYPE_CHECKING:
     from splitcast.site.membership_poller import MembershipPoller
 
+MAX_POLL_DURATION_S = 120.0  # a server can keep a request open by sending a byte now and then
+
 
 class MembershipService:
-    """The public methods run on the event loop. The thread imports the poller, which is slow."""
+    """Runs on the event loop. Each poll has a new thread, since an idle one would prevent forks."""
 
     def __init__(self, site: SiteServer) -> None:
         self._site = site
-        self._thread: threading.Thread | None = None
+        self._loop = asyncio.get_running_loop()
         self._poller: MembershipPoller | None = None
+        self._subscription: Subscription | None = None  # at the start of the last poll
+        self._poll_start_time: float | None = None  # of the running one
+        self._timer: asyncio.TimerHandle | None = None
 
     def notice_configuration(self) -> None:
-        if self._poller:
-            self._poller.notice_configuration()
-        elif self._thread is None and get_subscription(self._site.configuration):
-            self._thread = start_thread(
-                self._site.stop_after_failure, "membership", self._run_polls
-            )
+        is_changed = get_subscription(self._site.configuration) != self._subscription
+        if is_changed and self._poll_start_time is None:
+            self._start_poll()
 
     def list_problems(self) -> list[Problem]:
-        return self._poller.list_problems() if self._poller else []
+        problems = self._poller.list_problems() if self._poller else []
+        start_time = self._poll_start_time
+        if start_time is not None and self._loop.time() > start_time + MAX_POLL_DURATION_S:
+            problems = [item for item in problems if item.code != MANIFEST_NOT_REFRESHED.code]
+            problems.append(describe_problem(MANIFEST_NOT_REFRESHED, "a poll does not end"))
+        return problems
 
-    def _run_polls(self) -> None:
-        from splitcast.site.membership_poller import MembershipPoller
+    def _start_poll(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._subscription = get_subscription(self._site.configuration)
+        if self._subscription:
+            self._poll_start_time = self._loop.time()
+            try:
+                start_thread(self._site.stop_after_failure, "membership", self._run_poll)
+            except RuntimeError:  # no thread can be started now
+                self._schedule_poll()
 
-        self._poller = MembershipPoller(lambda: self._site.configuration)
-        self._poller.run_polls()
+    def _run_poll(self) -> None:
+        """The poll's thread also imports the poller, which would delay requests."""
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO, signal.SIGINT, signal.SIGTERM])
+        with suppress(OSError):  # an import needs a free descriptor; the next poll repeats it
+            from splitcast.site.membership_poller import MembershipPoller
+
+            self._poller = self._poller or MembershipPoller(lambda: self._site.configuration)
+            self._poller.run_poll()
+        with suppress(RuntimeError):  # the loop was closed meanwhile
+            self._loop.call_soon_threadsafe(self._schedule_poll)
+
+    def _schedule_poll(self) -> None:
+        assert self._subscription
+        delay_s = self._subscription.poll_interval_s * random.uniform(0.8, 1)
+        self._poll_start_time, self._timer = None, self._loop.call_later(delay_s, self._start_poll)
+        self.notice_configuration()

@@ -1,14 +1,13 @@
-"""The server's thread that polls for signed revisions. Only a site that follows them imports it.
+"""A server's poll for signed revisions. Only a site that follows them imports it.
 
 A poll is a conditional GET per mirror, whose body is hashed and discarded. Only if that or the
-site's own card shows work does the thread run `admin/membership_refresh.py` as a process.
+site's own card shows work does it run `admin/membership_refresh.py` as a process.
 """
 
 import hashlib
 import logging
 import math
 import os
-import random
 import signal
 import threading
 import time
@@ -53,23 +52,16 @@ class _CachedFile(NamedTuple):
 
 
 class MembershipPoller:
-    """`run_polls` needs a thread. The other methods run on the event loop, and do not block."""
+    """`run_poll` blocks, and needs a thread. `list_problems` runs on the event loop."""
 
     def __init__(self, get_configuration: Callable[[], SiteConfiguration]) -> None:
         self._get_configuration = get_configuration
-        self._subscription = get_subscription(get_configuration())
-        self._subscription_changed = threading.Event()
         self._files: dict[str, _CachedFile] = {}  # by URL
         self._download_problems: list[Problem] = []
         self._failure_count = 0
         self._refresh_problems: list[Problem] = []
         self._refreshed_work: object = None  # what the last refresh was started for
         self._retry_time, self._retry_delay_s = math.inf, 0.0
-
-    def notice_configuration(self) -> None:
-        if (subscription := get_subscription(self._get_configuration())) != self._subscription:
-            self._subscription = subscription
-            self._subscription_changed.set()
 
     def list_problems(self) -> list[Problem]:
         configuration = self._get_configuration()
@@ -78,18 +70,11 @@ class MembershipPoller:
         failures = {item.code: item for item in (*self._refresh_problems, *self._download_problems)}
         return [*failures.values(), *_list_membership_problems(configuration, subscription)]
 
-    def run_polls(self) -> None:
-        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO, signal.SIGINT, signal.SIGTERM])
-        while True:
-            self._subscription_changed.clear()
-            try:
-                self._poll_mirrors(self._get_configuration())
-            except Exception as error:  # no answer of a mirror may end the site
-                self._record_failure(error)
-            delay_s = None
-            if subscription := self._subscription:
-                delay_s = subscription.poll_interval_s * random.uniform(0.8, 1)
-            self._subscription_changed.wait(delay_s)
+    def run_poll(self) -> None:
+        try:
+            self._poll_mirrors(self._get_configuration())
+        except Exception as error:  # no answer of a mirror may end the site
+            self._record_failure(error)
 
     def _poll_mirrors(self, configuration: SiteConfiguration) -> None:
         directory = configuration.directory
