@@ -23,6 +23,7 @@ class Checkpoint(Struct, frozen=True, kw_only=True):
     step: int
     update_count: int
     shed_count: int = 0  # saved steps without an update
+    idle_count: int = 0  # those of them that `uses_per_batch` left without one
     model_id: int
     model_state: dict[str, PackedArray]
     region_time: float

@@ -392,6 +392,7 @@ class Engine:
             step=step,
             update_count=previous.update_count + is_update,
             shed_count=previous.shed_count + (not is_update),
+            idle_count=previous.idle_count + training.is_idle,
             model_id=previous.model_id,
             model_state=state,
             region_time=self.clock.get_time(now.monotonic),

@@ -103,6 +103,10 @@ class Stash:
         self._awaited_shares.clear()
         self._gradients.clear()
 
+    def has_shared_gradient(self) -> bool:
+        """Return whether a gradient is waiting that is its neighbor's only one for a batch."""
+        return any(weight > 1 for _, _, weight in self._gradients)
+
     def take_gradients(self, step: int) -> list[ReturnedGradients]:
         """Consume the gradients that apply at `step`."""
         taken = []

@@ -32,13 +32,14 @@ _NO_ROWS, _ALL_ROWS = bytes([False] * BATCH_SIZE), bytes([True] * BATCH_SIZE)
 
 
 class TrainingStep(Struct, frozen=True):
-    loss: float | None = None  # None if the update was shed
+    loss: float | None = None  # None without an update
     gradients_applied: list[tuple[str, int]] = []  # (neighbor_id, batch step)
     # Per neighbor: the embedding that the update used, and whether it gave that one a gradient.
     embeddings: list[Message | None] = []
     has_gradient: list[bool] = []
     gradient_rows: bytes = b""  # the quantized gradients for all neighbors
     trained_blocks: tuple[int, ...] = ()
+    is_idle: bool = False  # the settings, and not an overload, left it without an update
 
 
 class SplitTrainer:
@@ -86,7 +87,11 @@ class SplitTrainer:
         result = entry = None
         gradients_applied: list[tuple[str, int]] = []
         values: list[Floats] = []
-        if shedder.keeps_batch(step):
+        # An idle step still sends its embeddings, so the neighbors train as they would otherwise.
+        if is_idle := self._model.is_idle_step(step) and not stash.has_shared_gradient():
+            stash.take_gradients(step)  # other uses of their batches return further ones
+            self._model.prepare_batches(step)
+        elif shedder.keeps_batch(step):
             result, gradients_applied = self._train_batch(step, origin, received)
             values.append(result.gradients)
         stash.evict_entries(step)
@@ -95,7 +100,7 @@ class SplitTrainer:
             stash.entries[entry.step] = entry
             values.append(entry.batch.embeddings)
         if not values:
-            return TrainingStep()
+            return TrainingStep(is_idle=is_idle)
         [rows], count = self._quantizers[len(values)].run(*values), len(received)
         if entry:
             entry.rows = rows[len(rows) - count :].tobytes()
@@ -103,7 +108,7 @@ class SplitTrainer:
         if entry and shares_batches:
             self._share_batches(step, entry)
         if result is None:
-            return TrainingStep()
+            return TrainingStep(is_idle=is_idle)
         returned = received, result.has_gradient.tolist(), gradient_rows
         return TrainingStep(result.loss, gradients_applied, *returned, result.trained_blocks)
 

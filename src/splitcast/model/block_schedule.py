@@ -3,6 +3,8 @@
 A live site uses a set of CYCLE_LENGTH batches for several cycles of steps. Each block trains in one
 window of consecutive steps per set, which is at least one cycle long and so contains every batch.
 One block trains in every step. Of many blocks, each trains once on each batch, at a higher rate.
+
+A site with a lower `use_limit` trains only in the last cycles of a set, and is idle in the others.
 """
 
 from typing import NamedTuple
@@ -12,26 +14,31 @@ from splitcast.protocol.batch_schedule import CYCLE_LENGTH
 
 class BlockTurn(NamedTuple):
     block_index: int
-    rate_factor: float  # the steps of a set, divided by those in which the block trains
+    rate_factor: float  # the steps in which the site trains, divided by those of the block
     is_first_use: bool  # of this batch by this block
     is_last_use: bool  # of this batch by this block
     is_last_step: bool  # before the block rests, or before the quantity can change
 
 
 class BlockSchedule:
-    def __init__(self, block_count: int, cycle_count: int) -> None:
+    def __init__(self, block_count: int, cycle_count: int, use_limit: int | None = None) -> None:
+        """`use_limit` is a power of two. It is raised until each block has a cycle of its own."""
+        lowest_count = 1 << (block_count - 1).bit_length()
+        self.use_count = min(cycle_count, max(use_limit or cycle_count, lowest_count))  # per batch
         self.set_length = set_length = CYCLE_LENGTH * cycle_count
+        active_length = CYCLE_LENGTH * self.use_count
+        self.idle_length = set_length - active_length  # steps at the start of each set
         self._turns: list[list[BlockTurn]] = [[] for _ in range(set_length)]
         for index in range(block_count):
-            start, stop = (item * set_length // block_count for item in (index, index + 1))
+            start, stop = (item * active_length // block_count for item in (index, index + 1))
             length = max(stop - start, CYCLE_LENGTH)
             for offset in range(length):
-                step = (start + offset) % set_length
+                step = self.idle_length + (start + offset) % active_length
                 is_last_step = offset == length - 1 or step == set_length - 1
                 self._turns[step].append(
                     BlockTurn(
                         index,
-                        set_length / length,
+                        active_length / length,
                         offset < CYCLE_LENGTH,
                         offset >= length - CYCLE_LENGTH,
                         is_last_step and length < set_length,

@@ -29,6 +29,9 @@ class ModelConfig:
     full_budget_days: float = 14.0  # with less history, that number shrinks in proportion
     max_feed_factor: float = 3.0  # with more history, it grows for a live feed up to this factor
     annealing_updates: float = 4000.0  # the learning rate falls once fewer than this remain
+    # Updates of a live site on each batch: 1, 2, 4 or 8. Lower it on a small device, to save CPU
+    # time. The default is the rate of the service level. journal/update-rate.md has the errors.
+    uses_per_batch: int = 8
 
     congestion_weight: float = 0.6  # of its cross entropy, beside the absolute error of speed
 
@@ -40,6 +43,8 @@ class ModelConfig:
     returned_gradient_limit: float = 0.1  # L2 norm per neighbor and batch
 
     def __post_init__(self) -> None:
+        if self.uses_per_batch not in (1, 2, 4, 8):
+            raise ValueError(f"uses_per_batch is {self.uses_per_batch}; expected 1, 2, 4 or 8")
         for name, (lowest, highest) in _RANGES.items():
             if not lowest <= (value := getattr(self, name)) <= highest:
                 raise ValueError(f"{name} is {value}; expected {lowest} to {highest}")

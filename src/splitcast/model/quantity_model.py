@@ -26,7 +26,6 @@ from splitcast.model.saved_state import (
 from splitcast.model.split_network import SplitNetwork
 from splitcast.model.trainable import SharedWeights
 from splitcast.model.update_budget import UpdateBudget
-from splitcast.protocol.batch_schedule import CYCLE_LENGTH
 from splitcast.schema.arrays import Booleans, Floats
 from splitcast.schema.quantities import Quantity
 
@@ -80,7 +79,7 @@ class QuantityModel:
         self.quantity = quantity
         self._network, self._shared = split_network, shared
         self._config, self._schedule = config, schedule
-        self._cycle_count = schedule.set_length // CYCLE_LENGTH
+        self._use_count = schedule.use_count
         blocks = list(map(describe_block, split_network.blocks))
         description = Description(
             STATE_VERSION, shared.pretrained_digest, dict(shared.layout.shapes), blocks
@@ -127,9 +126,9 @@ class QuantityModel:
         result = self._backpropagate_labels(batch, embeddings, mask)
         member_rate, encoder_rate = 0.0, 0.0
         if result.trained_blocks:
-            member_rate = self._budget.spend_update(MEMBER, self._cycle_count)
+            member_rate = self._budget.spend_update(MEMBER, self._use_count)
         for _ in range(self._backpropagate_returned(returned_gradients)):
-            encoder_rate += self._budget.spend_update(ENCODER, self._cycle_count)
+            encoder_rate += self._budget.spend_update(ENCODER, self._use_count)
         turns = self._schedule.get_turns(batch.step)
         for turn in turns:
             rate = self._config.detector_rate_factor * turn.rate_factor * member_rate
@@ -249,7 +248,7 @@ class QuantityModel:
                 gradient = gradient.clip(-limit, limit)  # so that the squares cannot overflow
                 norms = np.sqrt((gradient * gradient).sum(axis=(1, 2), keepdims=True))
                 gradient *= limit / np.maximum(norms, limit)
-            use_count = optional[0] if optional else 1
+            use_count = min(optional[0], self._use_count) if optional else 1
             self._encoder.add_gradients(stashed.samples, gradient * np.float32(use_count))
             highest_count = max(highest_count, use_count)
         return highest_count

@@ -46,6 +46,7 @@ class SiteModel:
     _forecaster: Forecaster | None = None
     _observed: Prediction | None = None
     _loss = 0.0
+    _schedule = BlockSchedule(1, 1)
 
     def __init__(
         self, manifest: Manifest, site_id: str, config: ModelConfig, partition: Partition = ()
@@ -102,12 +103,21 @@ class SiteModel:
                 results[quantity] = model.train_batch(
                     self._history, batch, neighbor_embeddings, neighbor_mask, returned
                 )
-        self._batches.prepare_next_set(self._history, batch.step, self._origin)
+        self.prepare_batches(batch.step)
         result = results[batch.samples.quantity]
         if batch.samples.quantity != self._parameters.target:
             return structs.replace(result, loss=self._loss)
         self._loss = result.loss
         return result
+
+    def is_idle_step(self, step: int) -> bool:
+        """Return whether `uses_per_batch` leaves `step` without training on labels."""
+        return step % self._schedule.set_length < self._schedule.idle_length
+
+    def prepare_batches(self, step: int) -> None:
+        """Do the step's share of the next set of batches, in place of `train_batch`."""
+        if self._history is not None:
+            self._batches.prepare_next_set(self._history, step, self._origin)
 
     def observe_prediction(self, prediction: Prediction) -> None:
         """Keep one served forecast per bin until its labels can weigh the members."""
@@ -158,13 +168,6 @@ class SiteModel:
         self._site_id: str = site_id
         self._config: ModelConfig = config
         self._parameters = manifest.parameters
-        # A batch that is used several times counts once, in the rate, the average and correlations.
-        cycle_count = get_cycle_count(manifest.parameters)
-        config = replace(
-            config,
-            average_decay=config.average_decay ** (1 / cycle_count),
-            average_interval=config.average_interval * cycle_count,
-        )
         seed = xxhash.xxh3_64_intdigest(f"{manifest.parameters.seed}:{site_id}".encode())
         self._published: Manifest = get_published_manifest(manifest)
         self._edges: dict[str, EdgeSlots] = (
@@ -177,7 +180,16 @@ class SiteModel:
         layout = SiteLayout(manifest, site_id, partition, self._edges)
         site = SplitNetwork(layout, manifest.parameters.target, config, reusable_blocks)
         self._network: SplitNetwork = site
-        schedule = BlockSchedule(len(site.blocks), cycle_count)
+        cycle_count = get_cycle_count(manifest.parameters)
+        self._schedule = schedule = BlockSchedule(
+            len(site.blocks), cycle_count, config.uses_per_batch
+        )
+        # A batch that is used several times counts once, in the rate, the average and correlations.
+        config = replace(
+            config,
+            average_decay=config.average_decay ** (1 / schedule.use_count),
+            average_interval=config.average_interval * schedule.use_count,
+        )
         shared, workspace = SharedWeights(site.pretrained), Workspace()
         self._models = {
             quantity: QuantityModel(site, shared, quantity, config, schedule, seed >> 32, workspace)

@@ -127,8 +127,8 @@ class SiteMonitor:
         }
 
     def _take_sample(self) -> _Sample:
-        engine = self._runtime.engine
-        counts = engine.checkpoint.update_count, engine.checkpoint.shed_count
+        saved = self._runtime.engine.checkpoint  # an idle step has done all that it should
+        counts = saved.update_count + saved.idle_count, saved.shed_count - saved.idle_count
         disk_time_s = self._checkpoints.get_commit_time_s() - self._runtime.commit_cpu_wait_s
         return _Sample(time.monotonic(), *counts, disk_time_s)
 
