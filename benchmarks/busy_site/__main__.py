@@ -24,7 +24,7 @@ from verification.latency import build_histogram, summarize_histogram
 from verification.load_generator.runner import SiteLoad, Workload, generate_load
 from verification.record import read_requests
 
-PROCESS_COUNT = 4  # of the clients
+PROCESS_COUNT = 8  # of the clients
 LARGE_SITE_SIZE = 1000  # detectors, from which 1% of the requests are for the whole site
 
 repeats_option = click.option("--repeats", "repeat_count", default=3)

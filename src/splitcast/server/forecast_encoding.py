@@ -106,7 +106,7 @@ class ForecastEncoder:
             return rows
         layout = self.get_layout(variant)
         layout.render_blocks(selection.blocks)
-        rows = self._row_store.add_rows(layout.encode_rows(selection.keys or layout.entries))
+        rows = self._row_store.add_rows(layout.encode_rows(selection.keys))
         if selection.keys is None:
             self._site_rows[variant] = rows
         return rows

@@ -32,6 +32,7 @@ from splitcast.schema.quantities import HORIZONS_MIN, Quantity
 
 Fields = dict[str, NDArray[np.float32]]
 Frame = tuple[bytes, bytes, bytes]  # a body is `prefix + separator.join(rows) + suffix`
+_DetectorFlags = tuple[str, list[str]]  # an id and its flags
 
 
 class Detectors:
@@ -96,18 +97,13 @@ class ResponseLayout(ABC):
 
     def render_block(self, index: int) -> None:
         block = decode_block(self._blocks[index])
-        flags: dict[str, list[str]] = {}
-        for flag, flagged_ids in block.flags.items():
-            for detector_id in flagged_ids:
-                flags.setdefault(detector_id, []).append(flag)
         fields = _select_fields(block, self.content.summary.target, self._variant)
-        detectors = self._detectors
-        self._encode_entries(detectors.block_keys[index], detectors.block_ids[index], fields, flags)
+        self._encode_entries(index, fields, block.flags)
         self.stale_blocks.remove(index)
 
-    def encode_rows(self, keys: Collection[bytes]) -> list[bytes]:
-        """Return the part of the body for `keys` that does not depend on the steps."""
-        return list(map(self.entries.__getitem__, keys))
+    def encode_rows(self, keys: Collection[bytes] | None) -> list[bytes]:
+        """Return the part of the body that does not depend on the steps. None selects all keys."""
+        return list(_select_entries(self.entries, keys))
 
     @abstractmethod
     def build_frame(self, forecast: ServedForecast, tags: bytes) -> Frame:
@@ -117,10 +113,8 @@ class ResponseLayout(ABC):
         self.stale_blocks.add(index)
 
     @abstractmethod
-    def _encode_entries(
-        self, keys: list[bytes], ids: list[str], fields: Fields, flags: dict[str, list[str]]
-    ) -> None:
-        """Update `entries` for one block. `flags` is by detector id."""
+    def _encode_entries(self, index: int, fields: Fields, flags: dict[str, list[str]]) -> None:
+        """Update `entries` for one block. `flags` has the detector ids of each flag."""
 
 
 class JsonLayout(ResponseLayout):
@@ -131,21 +125,35 @@ class JsonLayout(ResponseLayout):
     def __init__(self, detectors: Detectors, variant: Variant) -> None:
         super().__init__(detectors, variant)
         # The entries that a response can use as they are: None if stale, or if there is a flag.
-        self.plain_entries: dict[bytes, bytes | None] = {}
-        self._prefixes: dict[bytes, list[bytes]] = {}  # of a block's entries, by its first key
+        self.plain_entries: dict[bytes, bytes | None] = dict.fromkeys(detectors.keys)
         self._included: dict[bytes, dict[bytes, bytes]] = {}  # entries by field name
-        self._flags: dict[bytes, tuple[str, list[str]] | None] = {}  # the id and its flags
+        self._flags: dict[bytes, _DetectorFlags | None] = dict.fromkeys(detectors.keys)
+        self._site_flags = b""  # encoded; empty if it is outdated
+        # By block: the starts of its entries, its flags, and its keys that have one.
+        self._prefixes: dict[int, list[bytes]] = {}
+        self._block_flags: dict[int, tuple[dict[str, list[str]], dict[bytes, None]]] = {}
 
-    def encode_rows(self, keys: Collection[bytes]) -> list[bytes]:
-        text = b'%b"detector_flags":%b,"forecasts":{%b]}%b}' % (
+    def encode_rows(self, keys: Collection[bytes] | None) -> list[bytes]:
+        if keys is None:
+            flags = self._site_flags = self._site_flags or _encode_flags(self._flags.values())
+        else:
+            flags = self.encode_flags(keys)
+        text = b'%b"detector_flags":%b,"forecasts":{%b]}' % (
             self.context,
-            self.encode_flags(keys),
-            b"".join(map(self.entries.__getitem__, keys))[2:],
-            self._encode_included_fields(keys) if self._included else b"",
+            flags,
+            b"".join(_select_entries(self.entries, keys))[2:],
         )
-        if len(text) <= CHUNK_BYTES:
-            return [text]
-        return [text[start : start + CHUNK_BYTES] for start in range(0, len(text), CHUNK_BYTES)]
+        texts = [text]
+        for name, entries in self._included.items():
+            texts.append(b',"%b":{%b]}' % (name, b"".join(_select_entries(entries, keys))[2:]))
+        if len(text) > CHUNK_BYTES:
+            texts = [
+                each[start : start + CHUNK_BYTES]
+                for each in texts
+                for start in range(0, len(each), CHUNK_BYTES)
+            ]
+        texts.append(b"}")
+        return texts
 
     def build_frame(self, forecast: ServedForecast, tags: bytes) -> Frame:
         return tags, b"", b""
@@ -155,38 +163,37 @@ class JsonLayout(ResponseLayout):
             self.render_block(index)
         return self.entries[key]
 
+    def encode_flags(self, keys: Iterable[bytes]) -> bytes:
+        return _encode_flags(map(self._flags.__getitem__, keys))
+
     def _discard_block(self, index: int) -> None:
         super()._discard_block(index)
-        self.plain_entries.update(dict.fromkeys(self._detectors.block_keys[index]))
+        if index in self._prefixes:  # it has been rendered
+            self.plain_entries.update(dict.fromkeys(self._detectors.block_keys[index]))
 
-    def _encode_entries(
-        self, keys: list[bytes], ids: list[str], fields: Fields, flags: dict[str, list[str]]
-    ) -> None:
-        if (prefixes := self._prefixes.get(keys[0])) is None:
-            prefixes = self._prefixes[keys[0]] = [b"],%b:[" % orjson.dumps(each) for each in ids]
+    def _encode_entries(self, index: int, fields: Fields, flags: dict[str, list[str]]) -> None:
+        keys, ids = self._detectors.block_keys[index], self._detectors.block_ids[index]
+        if index not in self._prefixes:
+            self._prefixes[index] = [b"],%b:[" % orjson.dumps(each) for each in ids]
+        if index not in self._block_flags or flags != self._block_flags[index][0]:
+            flags_by_id = _group_flags(flags)
+            flagged = {
+                key: (detector_id, flags_by_id[detector_id])
+                for key, detector_id in zip(keys, ids, strict=True)
+                if detector_id in flags_by_id
+            }
+            self._flags.update(dict.fromkeys(keys) | flagged)
+            self._block_flags[index], self._site_flags = (flags, dict.fromkeys(flagged)), b""
         for name, values in fields.items():
-            entries = dict(zip(keys, map(add, prefixes, _format_rows(values)), strict=True))
+            texts = map(add, self._prefixes[index], _format_rows(values))
+            entries = dict(zip(keys, texts, strict=True))
             if name == "forecast":
                 self.entries.update(entries)
-                self.plain_entries.update(entries)
+                self.plain_entries.update(entries | self._block_flags[index][1])
             else:
-                self._included.setdefault(name.encode(), {}).update(entries)
-        self._flags.update(dict.fromkeys(keys))
-        for key, detector_id in compress(zip(keys, ids, strict=True), map(flags.get, ids)):
-            self._flags[key], self.plain_entries[key] = (detector_id, flags[detector_id]), None
-
-    def encode_flags(self, keys: Iterable[bytes]) -> bytes:
-        flagged_ids: dict[str, list[str]] = {}
-        for detector_id, flags in filter(None, map(self._flags.__getitem__, keys)):
-            for flag in flags:
-                flagged_ids.setdefault(flag, []).append(detector_id)
-        return orjson.dumps(flagged_ids)
-
-    def _encode_included_fields(self, keys: Collection[bytes]) -> bytes:
-        return b"".join(
-            b',"%b":{%b]}' % (name, b"".join(map(entries.__getitem__, keys))[2:])
-            for name, entries in self._included.items()
-        )
+                if (included := self._included.get(name.encode())) is None:
+                    included = self._included[name.encode()] = self.entries.copy()  # for its order
+                included.update(entries)
 
 
 class CsvLayout(ResponseLayout):
@@ -212,9 +219,9 @@ class CsvLayout(ResponseLayout):
         row_end = b",%b\r\n" % _join_cells(cells)
         return self._header, row_end, row_end
 
-    def _encode_entries(
-        self, keys: list[bytes], ids: list[str], fields: Fields, flags: dict[str, list[str]]
-    ) -> None:
+    def _encode_entries(self, index: int, fields: Fields, flags: dict[str, list[str]]) -> None:
+        keys, ids = self._detectors.block_keys[index], self._detectors.block_ids[index]
+        flags = _group_flags(flags)
         names, values = _build_table(fields, self._variant)
         columns = ["detector_id", "flags", *names, *self._TAG_COLUMNS, *self._speed_unit]
         self._header = b"%b\r\n" % _join_cells(columns)
@@ -231,9 +238,9 @@ class GeoJsonLayout(ResponseLayout):
     def build_frame(self, forecast: ServedForecast, tags: bytes) -> Frame:
         return tags + self.context + b'"type":"FeatureCollection","features":[', b",", b"]}"
 
-    def _encode_entries(
-        self, keys: list[bytes], ids: list[str], fields: Fields, flags: dict[str, list[str]]
-    ) -> None:
+    def _encode_entries(self, index: int, fields: Fields, flags: dict[str, list[str]]) -> None:
+        keys, ids = self._detectors.block_keys[index], self._detectors.block_ids[index]
+        flags = _group_flags(flags)
         names, values = _build_table(fields, self._variant)
         values_template = "".join(f',"{name}":%b' for name in names).encode() + b"}}"
         for key, detector_id, row in zip(keys, ids, _format_rows(values), strict=True):
@@ -253,6 +260,27 @@ LAYOUTS: dict[str, type[ResponseLayout]] = {
     "csv": CsvLayout,
     "geojson": GeoJsonLayout,
 }
+
+
+def _select_entries(entries: dict[bytes, bytes], keys: Collection[bytes] | None) -> Iterable[bytes]:
+    return entries.values() if keys is None else map(entries.__getitem__, keys)
+
+
+def _group_flags(ids_by_flag: dict[str, list[str]]) -> dict[str, list[str]]:
+    """Return the flags of each detector id that has one."""
+    flags_by_id: dict[str, list[str]] = {}
+    for flag, detector_ids in ids_by_flag.items():
+        for detector_id in detector_ids:
+            flags_by_id.setdefault(detector_id, []).append(flag)
+    return flags_by_id
+
+
+def _encode_flags(detectors: Iterable[_DetectorFlags | None]) -> bytes:
+    ids_by_flag: dict[str, list[str]] = {}
+    for detector_id, flags in filter(None, detectors):
+        for flag in flags:
+            ids_by_flag.setdefault(flag, []).append(detector_id)
+    return orjson.dumps(ids_by_flag)
 
 
 def _format_time(timestamp: int | None) -> str | None:

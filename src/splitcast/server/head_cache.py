@@ -25,6 +25,7 @@ MAX_CACHED_SITE_SIZE = 1024  # detectors; a request for a few of more must not r
 LINE_END = b" HTTP/1.1\r\n"
 # The request parser accepts these bytes in a query, and passes them on unchanged.
 _QUERY_BYTES = f",-{digits}{ascii_letters}_.~%=&+:/".encode()
+_NUMBERS = [b"%d" % number for number in range(4096)]  # a lookup costs less than formatting
 
 
 class Head:
@@ -99,10 +100,10 @@ class Head:
                         if len(keys) == 0:
                             flags = self._layout.encode_flags(other_keys) if other_keys else b"{}"
                             text = flags + b',"forecasts":{' + text[2:]
-                            length = b"%d" % (self._fixed_length + len(text))
+                            length = _NUMBERS[self._fixed_length + len(text)]
                             self._counters.cached_request_count += 1
                             return self._before_length + length + self._after_length + text
-                except KeyError:
+                except LookupError:
                     pass
         if self.is_cached and data.endswith(self._suffix):
             return self._answer_line(data.removesuffix(self._suffix))

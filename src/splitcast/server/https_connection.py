@@ -5,6 +5,7 @@ The event loop's own TLS transport hides a connection until its handshake comple
 """
 
 import ssl
+from collections.abc import Callable
 from contextlib import suppress
 
 from splitcast.http.limits import ConnectionLimiter
@@ -31,8 +32,10 @@ class HttpsConnection(HttpConnection):
         "_has_client_hello",
         "_is_session_closed",
         "_output",
+        "_read_plaintext",
         "_records",
         "_session",
+        "_write_plaintext",
     )
 
     def __init__(
@@ -59,11 +62,19 @@ class HttpsConnection(HttpConnection):
                 self._records.write(data)
             else:
                 self._continue_handshake(data, self._handshake_bytes)
-            while self._records.pending:
-                if not (fragment := self._session.read(_MAX_RECORD_BYTES)):
+            # A buffer of the input's size is cheap to allocate. Only a record that began in earlier
+            # input can fill it, and the rest of that record then waits in the session.
+            size = len(data)
+            has_input = True
+            while has_input:
+                if not (fragment := self._read_plaintext(size)):
                     self._is_session_closed = True
                     break
                 plaintext += fragment
+                if has_input := len(fragment) == size:
+                    size = _MAX_RECORD_BYTES
+                else:
+                    has_input = self._records.pending > 0
         except ssl.SSLWantReadError:
             pass
         except ssl.SSLError:
@@ -92,6 +103,10 @@ class HttpsConnection(HttpConnection):
             self._limiter.update_handshake(self, hello_bytes)
             raise
         self._handshake_bytes = None
+        # The methods of SSLObject only call these, at the cost of a Python frame each.
+        session = self._session._sslobj  # type: ignore[attr-defined]
+        self._read_plaintext: Callable[[int], bytes] = session.read
+        self._write_plaintext: Callable[[bytes], int] = session.write
         self._limiter.finish_transfer(self)
 
     def _start_session(self, client_hello: bytes) -> None:
@@ -113,7 +128,7 @@ class HttpsConnection(HttpConnection):
         try:
             if len(data) > _SLICE_BYTES:
                 return self._encrypt_slices(data)
-            self._session.write(data)
+            self._write_plaintext(data)
         except ssl.SSLError:
             self._transport.abort()
             return b""
