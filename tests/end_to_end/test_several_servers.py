@@ -1,9 +1,10 @@
 """A site with several server processes keeps its promises across all of them."""
 
-import os
 import re
 import signal
 import socket
+import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -14,21 +15,26 @@ import psutil
 import pytest
 
 from splitcast.cluster.inventory import build_inventory
-from splitcast.http.limits import reserve_descriptors
-from splitcast.server.server_count import CONNECTIONS_PER_SERVER
 from tests.support.cluster import (
     create_two_site_region,
     get_json,
     run_command,
-    send_request,
     start_command,
     wait_until,
     wait_until_mode,
 )
 from tests.support.replicas import export_readings, run_site, wait_for_roles
-from tests.support.servers import connect_to_servers, list_servers
+from tests.support.servers import ServerClient, connect_to_servers, list_servers
 
 SERVER_COUNT = 3
+SMALL_THRESHOLDS = f"""
+import os
+from splitcast.server import server_count
+server_count.CONNECTIONS_PER_SERVER, server_count.MIN_QUIET_S = 20, 0.5
+os.sched_getaffinity = lambda _: set(range({SERVER_COUNT}))
+from splitcast.cli.main import main
+main()
+"""
 
 
 @pytest.fixture
@@ -199,17 +205,42 @@ def test_paused_main_server_stores_no_post_that_its_client_has_given_up(running_
     assert count_overwrites() == overwrite_count + 1
 
 
-def test_many_connections_add_a_server_and_killing_the_site_ends_it(tmp_path, stack):
+def test_servers_follow_the_connections_and_end_with_the_site(tmp_path, stack):
     site = build_inventory(create_two_site_region(tmp_path))[0]
-    process = stack.enter_context(start_command("site", "run", site.directory))
+    command = [sys.executable, "-c", SMALL_THRESHOLDS, "site", "run", site.directory]
+    process = stack.enter_context(subprocess.Popen(command))
+    stack.callback(process.kill)
     wait_until_mode(site, "local_only")
-    assert len(list_servers(process.pid)) == get_json(site, "/v1/status")["server_count"] == 1
-    connection_count = reserve_descriptors(CONNECTIONS_PER_SERVER + 100)
-    for _ in range(connection_count):
-        stack.enter_context(socket.create_connection(("127.0.0.1", urlsplit(site.url).port)))
-    has_need = connection_count > CONNECTIONS_PER_SERVER and len(os.sched_getaffinity(0)) > 1
-    wait_until(lambda: get_json(site, "/v1/status")["server_count"] >= 1 + has_need)
-    assert send_request(site, "/v1/forecast").status == 200
+
+    def wait_for_servers(count):
+        wait_until(lambda: get_json(site, "/v1/status")["server_count"] == count)
+        wait_until(lambda: len(list_servers(process.pid)) == count)
+
+    def open_connections(connections):
+        for _ in range(100):
+            connections.enter_context(
+                socket.create_connection(("127.0.0.1", urlsplit(site.url).port))
+            )
+
+    wait_for_servers(1)
+    with ExitStack() as connections:
+        open_connections(connections)
+        wait_for_servers(SERVER_COUNT)
+        client = ServerClient(site, process.pid)
+        while client.process.pid == process.pid:
+            connections.callback(client.connection.close)
+            client = ServerClient(site, process.pid)
+        stack.callback(client.connection.close)
+
+    def is_told_to_reconnect():
+        response = client.send_request("/v1/forecast")
+        assert response.status == 200
+        return response.headers["Connection"] == "close"
+
+    wait_until(is_told_to_reconnect)
+    wait_for_servers(1)
+    open_connections(stack)
+    wait_for_servers(SERVER_COUNT)
     children = psutil.Process(process.pid).children()
     process.kill()
     wait_until(lambda: all(map(has_ended, children)))

@@ -10,11 +10,11 @@ import os
 import socket
 import time
 from collections.abc import Callable, Sequence
-from contextlib import suppress
+from concurrent.futures import ThreadPoolExecutor
 from math import inf
 from pathlib import Path
 
-from splitcast.errors import AbandonedRequestError, InputError, WorkerUnavailableError
+from splitcast.errors import AbandonedRequestError, WorkerUnavailableError
 from splitcast.http.endpoint import Endpoint
 from splitcast.http.request_parser import Request
 from splitcast.http.server_table import ServerTable
@@ -140,14 +140,15 @@ class ExtraServer(ExtraServerInterface):
             connection = socket.socket(fileno=arguments.channel_descriptor)
             await channel.loop.create_unix_connection(lambda: channel, sock=connection)
             backend, api = await self._start_api()
+            certificate_loader = ThreadPoolExecutor(1, "certificate")
             while True:
                 release_requests = await watcher.wait_for_change(None)
                 number = backend.state.number
                 if state := await channel.start_call(MainServerInterface.fetch_state, number):
                     backend.apply_state(state)
                     api.reload()
-                    with suppress(InputError):  # the main server reports it
-                        await asyncio.to_thread(api.load_certificate)
+                    # Requests do not wait for the disk. The main server reports any error.
+                    certificate_loader.submit(api.load_certificate)
                 release_requests()
 
     def get_usage(self) -> ServerUsage:

@@ -44,9 +44,11 @@ logger = logging.getLogger(__name__)
 
 def preload_release() -> None:
     """Load what forked processes should share, and pin the rest against a later installation."""
-    import_module("numpy.ma")  # NumPy would import it in each worker, at the first use
+    for name in ("numpy.ma", "_strptime", "encodings.utf_8_sig"):
+        import_module(name)  # each site would import it at its first use
     parse_model_settings({})  # loads the default weights
     pin_release()
+    gc.freeze()  # a collection in a forked process would copy the shared pages
 
 
 def run_site_process(
