@@ -46,6 +46,8 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [Overload and reconnecting clients](serving-overload.md)
 - [The HTTPS path](https-path.md)
 - [The cost of a request in a cold server](cold-requests.md)
+- [Several server processes, and a full site](several-servers.md)
+- [A publication that costs what has changed](publication.md)
 - [Tokens, the validator and the stream](publishing.md)
 - [Clients that fail over](client.md)
 - [An overview-first dashboard](dashboard.md)
