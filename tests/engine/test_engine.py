@@ -85,3 +85,24 @@ def test_new_models_keep_serving_while_every_commit_fails(driver):
         assert driver.get_forecast().step == saved_step
     driver.run_steps()
     assert driver.get_forecast().step == saved_step + 4
+
+
+def test_slots_that_came_due_during_a_slow_flush_are_saved_together(driver):
+    saved = driver.begin_step().checkpoint
+    driver.advance_time(1.2)
+    driver.engine.confirm_steps(driver.now, disk_wait_s=1.2)
+    driver.take_frames()
+    driver.engine.publish_step()
+    steps = driver.engine.run_steps(driver.now)
+    assert [item.checkpoint.step - saved.step for item in steps] == [1, 2]
+    assert steps[-1].checkpoint.update_count == saved.update_count + 2
+    assert [bool(item.audit_record.messages_sent) for item in steps] == [False, True]
+    assert driver.get_forecast().step == saved.step
+
+
+def test_slots_that_came_due_while_waiting_for_a_cpu_are_skipped(driver):
+    saved = driver.begin_step().checkpoint
+    driver.advance_time(1.2)
+    driver.engine.confirm_steps(driver.now, disk_wait_s=0.01)
+    [pending] = driver.engine.run_steps(driver.now)
+    assert pending.checkpoint.step == saved.step + 2

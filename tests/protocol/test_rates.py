@@ -12,7 +12,7 @@ from splitcast.protocol.rates import (
 
 @pytest.mark.parametrize(
     ("degree", "expected"),
-    [(0, (1, 1)), (25, (1, 1)), (80, (1, 8)), (150, (2, 8)), (10**6, (255, 1024))],
+    [(0, (1, 1)), (25, (1, 1)), (80, (1, 8)), (150, (2, 8)), (170, (2, 16)), (10**6, (255, 2032))],
 )
 def test_training_gives_way_before_renewals(degree, expected):
     assert select_rates(degree, 50_000, 0.5) == EdgeRates(*expected)

@@ -6,11 +6,12 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from splitcast.engine import exchange, publisher, receiver, recovery, stash, trainer
+from splitcast.engine import exchange, outbox, publisher, receiver, recovery, stash, trainer
 from splitcast.engine.engine import Engine
 from splitcast.engine.neighbor import Neighbor
 from splitcast.engine.publisher import ForecastPublisher
 from splitcast.engine.receiver import FrameReceiver
+from splitcast.protocol.codec import LIVE, RENEWAL, FrameDecoder
 from splitcast.simulation.digest_model import DigestForecaster, DigestModel
 from splitcast.simulation.schedule import Fault, FaultKind, Schedule
 from splitcast.simulation.simulator import run_schedule
@@ -141,17 +142,100 @@ def refill_budget(original, self, manifest, budget, *arguments):
     self.bucket.charge_bytes(-self.bucket.burst)
 
 
+@patch_function(FrameDecoder, "_decode_messages")
+def renew_any_embedding(original, self, *arguments):
+    """A renewal is taken for the last embedding that arrived, whatever its id."""
+    held = self._embedding
+    return tuple(
+        replace(held, step=item.step) if item.kind is RENEWAL and held else item
+        for item in original(self, *arguments)
+    )
+
+
+@patch_function(FrameReceiver, "receive_frame")
+def date_replayed_renewals_by_arrival(original, self, neighbor_id, frame, arrival):
+    neighbor, step = self._neighbors[neighbor_id], self._clock.get_step(arrival.monotonic)
+    is_accepted = original(self, neighbor_id, frame, arrival)
+    if not is_accepted and neighbor.live_message:
+        neighbor.live_message = replace(neighbor.live_message, step=step - 1, expiry_time=math.inf)
+    return is_accepted
+
+
+def renew_across_restarts(monkeypatch):
+    """A started site renews at once, and its neighbors take that for the embedding they have."""
+    held = {}
+
+    @patch_function(outbox.Outbox, "set_live_embeddings")
+    def skip_first_embedding(original, self, *arguments):
+        original(self, *arguments)
+        self.call_count = getattr(self, "call_count", 0) + 1
+        for edge in self.edges.values() if self.call_count <= 3 else ():
+            edge.sent_live = edge.live
+
+    @patch_function(FrameReceiver, "receive_frame")
+    def keep_embedding(original, self, neighbor_id, frame, arrival):
+        key = self, neighbor_id
+        held.update((key, item) for item in frame.messages if item.kind is LIVE)
+        messages = [
+            replace(held[key], step=item.step) if item.kind is RENEWAL and key in held else item
+            for item in frame.messages
+        ]
+        return original(self, neighbor_id, replace(frame, messages=messages), arrival)
+
+    skip_first_embedding(monkeypatch)
+    keep_embedding(monkeypatch)
+
+
+@patch_function(Neighbor, "set_terms")
+def ignore_changed_slots(original, self, terms):
+    original(self, replace(terms, slot_digests=(self.terms or terms).slot_digests))
+    self.terms = terms
+
+
+@patch_function(stash.Stash, "accept_gradient")
+def accept_gradients_of_all_uses(original, self, neighbor_id, message):
+    shares = self._awaited_shares.get(message.step - message.lead, {})
+    entry = shares.get(neighbor_id)
+    original(self, neighbor_id, message)
+    self._batch_answers.clear()
+    shares.update({neighbor_id: entry} if entry else {})
+
+
+def answer_every_use(monkeypatch):
+    accept_gradients_of_all_uses(monkeypatch)
+    monkeypatch.setattr(outbox.Outbox, "_add_number", lambda *arguments: None)
+
+
 # Sites 1 and 2 distrust the fast clock of site 0, and restart before site 0 asks for its steps.
 LOST_LEAD_FAULTS = (
     Fault(FaultKind.CLOCK_RATE, (0,), 3.0, 8.0, 10.0),
     Fault(FaultKind.EMPTY_DISK, (0,), 8.0, 13.0),
     Fault(FaultKind.CRASH, (1, 2), 9.0, 10.0),
 )
+REPLAYED_RENEWAL_FAULTS = (
+    Fault(FaultKind.REPLAY, (0,), 3.0, 9.0, 4.0),
+    Fault(FaultKind.PAUSE, (0,), 6.0, 9.0),
+)
 CASES = [
     ("P1", "did not resume", ignore_saved_weights, create_schedule(FaultKind.CRASH)),
     ("P1", "did not resume", ignore_saved_weights, create_schedule(FaultKind.FULL_DISK, 1)),
     ("P2", "twice", keep_applied_gradients, create_schedule()),
     ("P2", "other weights", accept_replays, create_schedule(FaultKind.REPLAY, 15)),
+    (
+        "P2",
+        "weight of a whole batch",
+        answer_every_use,
+        Schedule(0, 7, is_star=True, budget_bytes_per_s=5000, digest_model=True),
+    ),
+    ("P3", "did not give", renew_any_embedding, create_schedule(FaultKind.LOST_FRAMES, 0.5, 15)),
+    (
+        "P3",
+        "than tagged",
+        date_replayed_renewals_by_arrival,
+        Schedule(0, 3, REPLAYED_RENEWAL_FAULTS, digest_model=True),
+    ),
+    ("P3", "than tagged", renew_across_restarts, create_schedule(FaultKind.EMPTY_DISK, end=5.5)),
+    ("P3", "other detectors", ignore_changed_slots, create_schedule(FaultKind.LAYOUT_CHANGE)),
     ("P3", "than tagged", tag_with_own_step, create_schedule()),
     (
         "P4",

@@ -1,6 +1,7 @@
 """The transport's rules in simulated time. The simulator checks P7 at every packet."""
 
 import ast
+from collections import Counter
 from itertools import pairwise
 from pathlib import Path
 
@@ -8,7 +9,8 @@ import pytest
 
 from splitcast import transport
 from splitcast.engine.report import build_status
-from splitcast.protocol.messages import EdgeRates
+from splitcast.protocol.batch_schedule import SET_LENGTH
+from splitcast.protocol.messages import SLOT_COUNT, EdgeRates
 from splitcast.simulation.schedule import Fault, FaultKind, Schedule
 from splitcast.simulation.simulator import Simulator
 from splitcast.simulation.violations import ViolationError
@@ -47,6 +49,70 @@ def test_every_step_trains_every_edge_if_that_fits_the_budget(
     assert hub.engine.exchange.rates == EdgeRates(1, 1)
     assert hub.counts["gradients"] - gradient_count >= 0.98 * step_count * degree
     assert build_status(hub.engine, hub._read_clocks()).problem_details == []
+
+
+def measure_star(simulator, start_s):
+    """Return, per edge and direction, the share of fresh inputs and the batches of a whole set."""
+    simulator.run_until(start_s)
+    hub = simulator.sites[HUB]
+    first_step = (hub.engine.checkpoint.step // SET_LENGTH + 1) * SET_LENGTH
+    uses, sample_count = Counter(), 0
+    while hub.engine.checkpoint.step < first_step + SET_LENGTH + 4:
+        simulator.run_until(simulator.time + 0.23)
+        sample_count += 1
+        for site_id, site in simulator.sites.items():
+            uses.update((site_id, key) for key in site.request_forecast().neighbor_steps)
+    edges = [(key, other) for key, site in simulator.sites.items() for other in site.neighbor_ids]
+    batch_counts = [
+        sum(
+            sender == other and first_step <= step < first_step + SET_LENGTH
+            for sender, step in simulator.sites[key].steps.applied_gradients
+        )
+        for key, other in edges
+    ]
+    return [uses[edge] / sample_count for edge in edges], batch_counts
+
+
+@pytest.fixture
+def steady_embeddings(monkeypatch):
+    """They change about once a minute, as the production model's do."""
+    monkeypatch.setattr("splitcast.simulation.digest_model.SERVING_INTERVAL", 120)
+
+
+def test_hub_at_its_limit_keeps_near_and_far_edges_fresh_and_trains_each_batch_once(
+    steady_embeddings,
+):
+    """15 neighbors share a tenth of the default budget, like 150 share all of it."""
+    far_leaves = Fault(FaultKind.DELAY, tuple(range(1, 8)), 0, 200, 0.15)
+    simulator = create_star(15, far_leaves, budget_bytes_per_s=5000)
+    fresh_shares, batch_counts = measure_star(simulator, 50)
+    hub = simulator.sites[HUB]
+    assert hub.engine.exchange.rates == EdgeRates(2, 8)
+    assert min(fresh_shares) > 0.95
+    assert 7 <= min(batch_counts) <= max(batch_counts) <= 8
+    assert not build_status(hub.engine, hub._read_clocks()).problems
+
+
+def test_hub_beyond_its_limit_serves_all_edges_alike_and_warns(steady_embeddings):
+    simulator = create_star(30, budget_bytes_per_s=5000)
+    fresh_shares, batch_counts = measure_star(simulator, 50)
+    assert min(fresh_shares) > 0.5 and 2 <= min(batch_counts) <= max(batch_counts) <= 3
+    hub = simulator.sites[HUB]
+    [problem] = build_status(hub.engine, hub._read_clocks()).problem_details
+    assert (problem.code, problem.severity) == ("peer_budget_too_small", "warning")
+
+
+@pytest.mark.parametrize("budget", [5000, 50_000])
+def test_changed_layout_interrupts_no_edge(steady_embeddings, budget):
+    changes = [Fault(FaultKind.LAYOUT_CHANGE, (x,), 20 + 3 * x, 60) for x in range(3)]
+    simulator = create_star(12, *changes, budget_bytes_per_s=budget)
+    simulator.run_until(19)
+    open_times = list_open_times(simulator)
+    simulator.run_until(31)
+    neighbors = simulator.sites[HUB].engine.neighbors.values()
+    assert [item.mismatched_slot_count for item in neighbors] == [0] * 2 + [SLOT_COUNT // 2] * 10
+    assert list_open_times(simulator) == open_times
+    assert max(site.degraded_time for site in simulator.sites.values()) < 19
 
 
 def test_dead_edges_free_the_window_before_they_time_out():

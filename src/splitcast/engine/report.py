@@ -2,11 +2,10 @@
 
 from collections.abc import Iterator
 
+from splitcast import __version__
 from splitcast.engine.engine import Engine
 from splitcast.engine.neighbor import Neighbor
-from splitcast.protocol.batch_schedule import CYCLE_LENGTH
-from splitcast.protocol.messages import EdgeRates
-from splitcast.protocol.rates import MAX_FRESH_FRAME_INTERVAL, compute_required_budget
+from splitcast.protocol.rates import MIN_COMPLETE_RATES, compute_required_budget
 from splitcast.schema.instant import Instant
 from splitcast.schema.problems import Problem
 from splitcast.schema.status import NeighborState, NeighborStatus, SiteStatus
@@ -17,7 +16,7 @@ def build_status(engine: Engine, now: Instant) -> SiteStatus:
     checkpoint = engine.checkpoint
     clock_step = engine.clock.get_step(now.monotonic)
     origin = engine.publisher.get_origin(now.wall)
-    neighbors = {}
+    neighbors, edges = {}, engine.exchange.outbox.edges
     for neighbor_id, neighbor in engine.neighbors.items():
         message, terms = neighbor.live_message, neighbor.terms
         neighbors[neighbor_id] = NeighborStatus(
@@ -28,6 +27,11 @@ def build_status(engine: Engine, now: Instant) -> SiteStatus:
             gradients_applied=checkpoint.gradient_counts.get(neighbor_id, 0),
             manifest_revision=terms.manifest_revision if terms else 0,
             removal_revision=terms.removal_revision if terms else 0,
+            release=neighbor.release,
+            weights_id=f"{terms.weights_id:016x}" if terms else None,
+            mismatched_slots=neighbor.mismatched_slot_count,
+            frame_interval=edges[neighbor_id].rates.frame_interval,
+            batch_interval=edges[neighbor_id].rates.batch_interval,
         )
     status = SiteStatus(
         site_id=engine.site_id,
@@ -39,6 +43,8 @@ def build_status(engine: Engine, now: Instant) -> SiteStatus:
         gradients_applied=sum(checkpoint.gradient_counts.values()),
         incarnation=f"{engine.incarnation:016x}",
         model_id=f"{checkpoint.model_id:016x}",
+        release=__version__,
+        weights_id=f"{engine.weights_id:016x}",
         # A read token gets it, and a small site's batch may have a single label.
         loss=engine.loss and float(f"{engine.loss:.2g}"),
         origin=origin,
@@ -83,13 +89,12 @@ def _list_problems(engine: Engine) -> Iterator[Problem]:
         )
         remedy = "post flows too, or set `[model] low_count = 0` if all of the roads are busy"
         yield Problem("sharing_restricted", "info", message, remedy)
-    degree, frame_interval = len(engine.neighbors), engine.exchange.rates.frame_interval
-    if frame_interval > MAX_FRESH_FRAME_INTERVAL:
-        rates = EdgeRates(MAX_FRESH_FRAME_INTERVAL, CYCLE_LENGTH)
-        budget = compute_required_budget(degree, rates, engine.parameters.step_period_s)
+    degree, rates = len(engine.neighbors), engine.exchange.rates
+    if rates.batch_interval > MIN_COMPLETE_RATES.batch_interval:
+        budget = compute_required_budget(degree, MIN_COMPLETE_RATES, engine.clock.step_period_s)
         message = (
-            f"the byte budget is too small for {degree} neighbors: each gets a frame only every "
-            f"{frame_interval} steps, so forecasts at both ends often omit the other"
+            f"the byte budget is too small for {degree} neighbors: each edge trains on one batch "
+            f"in {rates.batch_interval} steps, and renews its inputs every {rates.frame_interval}"
         )
         remedy = f"raise `peer_budget_bytes_per_s` to at least {budget}"
         yield Problem("peer_budget_too_small", "warning", message, remedy)

@@ -5,7 +5,7 @@ at the lower request of its two ends. The request binds the neighbor too, becaus
 acknowledgments of its frames are outbound traffic that the site cannot withhold.
 
 Training gives way first: from an embedding and a gradient in every step to one of each per batch.
-Then frames, and with them renewals, become rarer.
+Then frames, which carry the renewals, and batches take turns in becoming rarer.
 """
 
 import itertools
@@ -22,8 +22,9 @@ BATCH_COST = MESSAGE_SIZES[MessageKind.TRAINING_EMBEDDING] + MESSAGE_SIZES[Messa
 FULL_FRAME_COST = EMPTY_FRAME_COST + MESSAGE_SIZES[MessageKind.LIVE_EMBEDDING] + BATCH_COST
 # Of the bucket's refill. The rest is for changed live embeddings, retransmissions and handshakes.
 PLANNED_FRACTION = 0.9
-# With more steps between frames, an input can expire before its renewal arrives.
-MAX_FRESH_FRAME_INTERVAL = 2
+# With more steps between frames, an input can expire before its renewal arrives. With more between
+# training embeddings, an edge skips batches.
+MIN_COMPLETE_RATES = EdgeRates(2, LIVE_CYCLE_COUNT)
 MAX_FRAME_INTERVAL = 255
 
 
@@ -39,8 +40,9 @@ def select_rates(degree: int, budget_bytes_per_s: int, step_period_s: float) -> 
     """Return the highest rates at which `degree` edges fit the budget."""
     allowed_bytes = PLANNED_FRACTION * REFILL_FRACTION * budget_bytes_per_s * step_period_s
     reduced = (
-        EdgeRates(interval, LIVE_CYCLE_COUNT * math.ceil(interval / MAX_FRESH_FRAME_INTERVAL))
-        for interval in range(1, MAX_FRAME_INTERVAL + 1)
+        EdgeRates(interval, LIVE_CYCLE_COUNT * stride)
+        for stride in range(1, MAX_FRAME_INTERVAL)
+        for interval in (stride, stride + 1)
     )
     for rates in itertools.chain([EdgeRates()], reduced):
         if degree * compute_edge_cost(rates) <= allowed_bytes:

@@ -17,7 +17,7 @@ NeighborState = Literal[
     "flapping",  # its embedding is usable, but has repeatedly been too old
     "clock_ignored",  # its region clock is fast, erratic or out of range
     "duplicate_identity",  # a second process of either site is being refused; the edge works
-    "layout_mismatch",  # the sites differ in their detectors and links, or in group_size
+    "layout_mismatch",  # the two manifests agree on the detectors of none of its slots
     "wall_clock_skew",  # the two wall clocks differ by more than one interval
 ]
 ConnectionState = Literal[
@@ -53,6 +53,14 @@ class NeighborStatus(Struct, kw_only=True):
     removal_revision: Annotated[
         int, Meta(description="The last revision in its manifest that removed a recipient")
     ] = 0
+    release: Annotated[str | None, Meta(description="Its release of splitcast")] = None
+    weights_id: Annotated[str | None, Meta(description="Identifies its pretrained weights")] = None
+    mismatched_slots: Annotated[
+        int,
+        Meta(description="Its slots whose detectors differ between the two manifests"),
+    ] = 0
+    frame_interval: Annotated[int, Meta(description="Steps between frames on this edge")] = 1
+    batch_interval: Annotated[int, Meta(description="Steps between gradients on this edge")] = 1
 
 
 class SiteStatus(Struct, kw_only=True):
@@ -69,6 +77,8 @@ class SiteStatus(Struct, kw_only=True):
     gradients_applied: Annotated[int, Meta(description="Neighbor gradients applied")]
     incarnation: Annotated[str, Meta(description="A random id that changes at each start")]
     model_id: Annotated[str, Meta(description="A random id that changes if the weights are lost")]
+    release: Annotated[str, Meta(description="The running release of splitcast")] = ""
+    weights_id: Annotated[str, Meta(description="Identifies the pretrained weights")] = ""
     loss: Annotated[float | None, Meta(description="The loss of the last batch, to 2 digits")]
     origin: Annotated[int, Meta(description="The forecast origin, in Unix seconds")]
     latest_reading: Annotated[

@@ -172,7 +172,9 @@ class PeerMachine:
         if byte_limit >= FULL_FRAME_COST:
             delay_s = get_acknowledgment_delay(connections)
             byte_limit *= math.ceil(self.protocol.step_period_s / delay_s)
-            byte_limit /= max(get_window_share(item.statistics) for item in connections)
+            byte_limit /= sum(get_window_share(x.statistics) for x in connections) / len(
+                connections
+            )
         return SendWindow(self._omit_silent_edges(writable_ids, now), byte_limit)
 
     def send_frames(self, now: Instant) -> None:
@@ -242,14 +244,15 @@ class PeerMachine:
         connection.deadline = now.monotonic + self._get_timeout(connection)
 
     def _get_timeout(self, connection: Connection) -> float:
-        protocol = self.protocol
-        timeout_s, frame_period_s = HANDSHAKE_TIMEOUT_S, protocol.get_frame_period()
-        if connection.state >= State.OPEN:
-            assert connection.edge
-            timeout_s = max(SILENCE_TIMEOUT_S, SILENCE_TIMEOUT_STEPS * protocol.step_period_s)
-            frame_period_s = protocol.get_frame_period(connection.edge.neighbor_id)
-        round_trips_s = TIMEOUT_ROUND_TRIPS * connection.statistics.round_trip_s
-        return max(timeout_s * frame_period_s / protocol.step_period_s, round_trips_s)
+        protocol, step_period_s = self.protocol, self.protocol.step_period_s
+        if connection.edge and connection.state >= State.OPEN:
+            frame_interval = protocol.get_frame_period(connection.edge.neighbor_id) / step_period_s
+            timeout_s = max(SILENCE_TIMEOUT_S, SILENCE_TIMEOUT_STEPS * step_period_s)
+            # The budget that makes frames rare also makes a new handshake expensive.
+            timeout_s *= 2 * frame_interval - 1
+        else:
+            timeout_s = HANDSHAKE_TIMEOUT_S * protocol.get_frame_period() / step_period_s
+        return max(timeout_s, TIMEOUT_ROUND_TRIPS * connection.statistics.round_trip_s)
 
     def _admit_attempt(self, attempt: Connection, now: Instant) -> None:
         """Start TLS if both buckets and the window allow its first flight."""
@@ -461,10 +464,16 @@ class PeerMachine:
             wire_bytes = min(wire_bytes, max(limit, connection.measured_bytes))
         else:
             connection.edge.bytes_sent += wire_bytes - connection.measured_bytes
-        self._bucket.get_tokens(now.monotonic)  # an earlier refill must not cover them
-        self._bucket.charge_bytes(wire_bytes - connection.charged_bytes)
         self.bytes_sent += wire_bytes - connection.measured_bytes
-        connection.charged_bytes = connection.measured_bytes = wire_bytes
+        # A frame has prepaid one acknowledgment, which may still be due. A full bucket would lose
+        # its refund, and then be charged for it again.
+        charged_bytes = max(
+            wire_bytes, min(connection.charged_bytes, wire_bytes + SEGMENT_OVERHEAD)
+        )
+        if charged_bytes != connection.charged_bytes:
+            self._bucket.get_tokens(now.monotonic)  # an earlier refill must not cover them
+            self._bucket.charge_bytes(charged_bytes - connection.charged_bytes)
+        connection.charged_bytes, connection.measured_bytes = charged_bytes, wire_bytes
 
     def _close_connection(self, connection: Connection, error: Exception, now: Instant) -> None:
         if connection.state is State.CLOSED:

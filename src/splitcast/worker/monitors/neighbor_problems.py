@@ -93,6 +93,20 @@ def list_neighbor_problems(status: SiteStatus) -> Iterator[Problem]:
                 f"neighbor {neighbor_id} {condition.format(skew_s=neighbor.wall_clock_skew_s)}"
             )
             yield Problem(f"neighbor_{cause}", severity, message, remedy, neighbor_id)
+        if neighbor.release not in (None, status.release):
+            message = (
+                f"neighbor {neighbor_id} runs release {neighbor.release}, "
+                f"and this site {status.release}"
+            )
+            remedy = "upgrade the older site; the edge works meanwhile"
+            yield Problem("neighbor_release_mismatch", "warning", message, remedy, neighbor_id)
+        if neighbor.weights_id not in (None, status.weights_id):
+            message = (
+                f"neighbor {neighbor_id} has the pretrained weights {neighbor.weights_id}, and "
+                f"this site {status.weights_id}, so each may misread the other's embeddings"
+            )
+            remedy = "both sites must run the same release, with the same `[model] weights`"
+            yield Problem("neighbor_weights_mismatch", "warning", message, remedy, neighbor_id)
 
 
 def list_manifest_problems(status: SiteStatus) -> Iterator[Problem]:
