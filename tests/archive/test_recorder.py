@@ -16,6 +16,7 @@ from splitcast.archive.store import (
     ArchiveStore,
 )
 from splitcast.errors import StorageError
+from splitcast.history.site_history import SiteHistory
 from splitcast.schema.time_grid import DAY_S, HOUR_S
 from tests.support.api import build_forecast
 from tests.support.archive import START, ArchivingSite, build_configuration
@@ -313,8 +314,8 @@ def test_damaged_record_is_skipped(site, database_path):
 def test_newer_format_is_refused_and_left_alone(site, database_path, tmp_path):
     site.record_forecast(START)
     with closing(sqlite3.connect(database_path)) as connection:
-        connection.execute("PRAGMA user_version = 2")
-    with pytest.raises(StorageError, match="format_version 2; expected 1"):
+        connection.execute("PRAGMA user_version = 24")
+    with pytest.raises(StorageError, match="format_version 24; expected 6"):
         ArchiveStore(tmp_path / "state", "vehicles/interval", is_writer=True)
 
 
@@ -339,18 +340,21 @@ def test_running_errors_cover_the_last_three_hours(tmp_path):
     assert site.recorder.running_errors["served"][0] == 200
 
 
+@pytest.mark.parametrize("version", [1, 6])
 @pytest.mark.parametrize("bit_index", [0, 1, 17, 31])
-def test_flipped_bit_in_the_format_version_loses_no_forecast(site, database_path, bit_index):
+def test_flipped_bit_in_the_format_version_loses_no_forecast(
+    site, database_path, version, bit_index
+):
     site.record_forecast(START)
     site.recorder.close_store()
     with database_path.open("r+b") as file:
         file.seek(60)  # user_version in SQLite's header
-        file.write((1 ^ 1 << bit_index).to_bytes(4))
+        file.write((version ^ 1 << bit_index).to_bytes(4))
     assert site.list_origins() == [START]
     site.record_forecast(START + 300)
     site.recorder.close_store()
     assert site.list_origins() == [START, START + 300]
-    assert int.from_bytes(database_path.read_bytes()[60:64]) == 1
+    assert int.from_bytes(database_path.read_bytes()[60:64]) == 6
 
 
 def test_forecast_of_a_slow_clock_replaces_no_archived_one(site):
@@ -358,3 +362,25 @@ def test_forecast_of_a_slow_clock_replaces_no_archived_one(site):
     site.record_forecast(START, 2, latest_reading=START)
     site.record_forecast(START + 300, 3, latest_reading=START + 300)
     assert [entry.forecasts["a"][0] for entry in site.read_forecasts()] == [1, 3]
+
+
+@pytest.mark.parametrize("scale", [1, 1000])
+def test_large_site_writes_an_origin_once_and_compressed(tmp_path, scale):
+    detector_ids = tuple(map(str, range(3000)))
+    configuration = build_configuration(tmp_path, detector_ids, interval_s=300, history_days=1)
+    partition = [detector_ids[index::6] for index in range(6)]
+    history = SiteHistory(configuration.manifest.parameters, detector_ids, partition=partition)
+    site, readings = ArchivingSite(configuration, history), np.arange(3000) % 97
+    values = scale * (readings[:, None] + np.arange(3))
+    site.add_readings(START - 300, [readings])
+    site.record_forecast(START, values)
+    for replaced in (1, values):
+        site.add_readings(START, [readings])
+        site.record_forecast(START + 300, replaced)
+        assert site.list_origins() == [START]
+    site.add_readings(START + 300, [readings] * 2)
+    site.record_forecast(START + 900)
+    assert site.list_origins() == [START, START + 300]
+    for entry in site.read_forecasts():
+        assert list(entry.forecasts.values()) == values.tolist()
+    assert site.recorder.running_errors["persistence"][0] == 0

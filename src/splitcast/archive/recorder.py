@@ -183,8 +183,12 @@ class ForecastRecorder:
                 configuration.state_directory, unit, is_writer=True, aliases=aliases
             )
         store, end = self._store, newest.origin + 1
+        origin_count = max(RECENT_ORIGIN_COUNT, RECENT_S // history.grid.interval_s)
         with store.begin_write():
             for forecast, fallback, baselines, source, _ in entries:
+                # First, so that the new records reuse the pages, and SQLite need not move any.
+                if oldest := store.find_time(RECENT_COMPARISONS, forecast.origin, origin_count - 2):
+                    store.delete_records(RECENT_COMPARISONS, oldest)
                 is_past_origin = (forecast.latest_reading or 0) >= forecast.origin  # a slow clock
                 if (
                     is_past_origin
@@ -198,9 +202,8 @@ class ForecastRecorder:
                 store.put_record(RECENT_COMPARISONS, forecast.origin, layout, comparison)
                 if forecast.origin % bin_s == 0:  # the labels of these origins do not overlap
                     store.put_record(SAMPLED_COMPARISONS, forecast.origin, layout, comparison)
-            origin_count = max(RECENT_ORIGIN_COUNT, RECENT_S // history.grid.interval_s)
-            if oldest := store.find_time(RECENT_COMPARISONS, end, origin_count - 1):
-                store.delete_records(RECENT_COMPARISONS, oldest)
+        if not all(block.is_loaded for block in history.blocks):
+            return  # the labels are incomplete
         self.running_errors = compute_running_errors(store, history, end)
         if self._scored_bin != newest.origin // bin_s:
             _update_hourly_totals(store, history, newest.origin)

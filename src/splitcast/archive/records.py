@@ -3,6 +3,7 @@
 from typing import TypeVar
 
 import numpy as np
+import zstandard
 from msgspec import Struct
 from numpy.typing import NDArray
 
@@ -12,6 +13,7 @@ from splitcast.schema.forecast_schema import Mode
 PREDICTORS = ("served", "fallback", "profile", "persistence")
 OPTIONAL_FIELDS = ("typical", "lower", "upper", "speed", "congestion")
 OUTAGE_FLAG = "stale"
+MIN_COMPRESSED_BYTES = 16_384  # for a smaller array, a query would lose more than the disk gains
 
 Float = TypeVar("Float", np.float32, np.float64)
 
@@ -28,15 +30,22 @@ class RecordLayout(Struct, frozen=True):
         return np.array([indexes.get(detector_id, -1) for detector_id in detector_ids], np.intp)
 
 
-class PackedValues(Struct, frozen=True, array_like=True):
+class PackedValues(Struct, frozen=True, array_like=True, omit_defaults=True):
     """Unsigned codes: 0 is NaN, and any other is 1 + value * 10 ** decimal_count."""
 
     decimal_count: int
     dtype: str
     data: bytes
+    is_compressed: bool = False  # with zstd, after the bytes were grouped by significance
 
     def get_codes(self) -> NDArray[np.uint32]:
-        return np.frombuffer(self.data, self.dtype)
+        if not self.is_compressed:
+            return np.frombuffer(self.data, self.dtype)
+        planes = np.frombuffer(zstandard.decompress(self.data), np.uint8)
+        low, *others = planes.reshape(np.dtype(self.dtype).itemsize, -1).astype(self.dtype)
+        for index, plane in enumerate(others, 1):
+            low |= plane << 8 * index
+        return np.asarray(low)
 
 
 class ForecastRecord(Struct, frozen=True, array_like=True):
@@ -58,7 +67,11 @@ class ComparisonRecord(Struct, frozen=True, array_like=True):
 def pack_values(values: NDArray[np.float32], decimal_count: int) -> PackedValues:
     codes = np.fmax(np.rint(values * 10**decimal_count).clip(0, 2**31) + 1, 0)
     dtype = "<u2" if codes.max(initial=0) < 2**16 else "<u4"
-    return PackedValues(decimal_count, dtype, codes.astype(dtype).tobytes())
+    data = codes.astype(dtype).tobytes()
+    if len(data) < MIN_COMPRESSED_BYTES:
+        return PackedValues(decimal_count, dtype, data)
+    planes = np.frombuffer(data, np.uint8).reshape(codes.size, -1).T
+    return PackedValues(decimal_count, dtype, zstandard.compress(planes.tobytes(), 1), True)
 
 
 def unpack_codes(

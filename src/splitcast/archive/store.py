@@ -25,7 +25,8 @@ from splitcast.schema.quantities import UNITS, UNSPECIFIED_UNIT
 from splitcast.storage.common.checksums import CHECKSUM_SIZE, add_checksum, verify_checksum
 from splitcast.storage.common.lock_file import create_mapped_file
 
-FORMAT_VERSION = 1  # it has no checksum, so any two versions must differ in 3 bits: the next is 6
+FORMAT_VERSION = 6  # it has no checksum, so any two versions must differ in 3 bits: the next is 24
+READABLE_VERSIONS = 1, FORMAT_VERSION  # 1 has no compressed values
 ARCHIVE_DIRECTORY = "archive"
 DATABASE_FILE = "archive.sqlite"
 MAX_TIME = 2**62
@@ -209,7 +210,7 @@ class ArchiveStore:
         """A version with one flipped bit is accepted, and the writer repairs it."""
         is_empty = not self._read_integer("SELECT count(*) FROM sqlite_master")
         version = FORMAT_VERSION if is_empty else self._read_integer("PRAGMA user_version") or 0
-        if ((version ^ FORMAT_VERSION) & 0xFFFFFFFF).bit_count() > 1:
+        if all(((version ^ known) & 0xFFFFFFFF).bit_count() > 1 for known in READABLE_VERSIONS):
             raise StorageError(
                 f"store {self._directory} has format_version {version}; expected {FORMAT_VERSION}"
             )

@@ -192,7 +192,7 @@ class HistoryLoader:
             if rewrite_version != self._rewrite_version:
                 self._accept_restored_screening()
                 self._find_removed_readings()
-            blocks = [block for block in self.history.blocks if self._needs_build(block)]
+            blocks = self._list_unbuilt_blocks()
             if blocks:
                 with self._locks.changes:  # the clock may have been set back
                     self._loaded_end = min(self._loaded_end, get_loadable_end())
@@ -201,7 +201,7 @@ class HistoryLoader:
                 self._states[block].is_outdated = True
             if self._is_large(blocks) and not self._is_read_only:
                 deque(self._build_in_processes(blocks), maxlen=0)
-                blocks = [block for block in blocks if self._needs_build(block)]
+                blocks = self._list_unbuilt_blocks()
             self._build_blocks(blocks, self.load_changes)
             self._rewrite_version = rewrite_version
 
@@ -326,7 +326,8 @@ class HistoryLoader:
 
     def _find_removed_readings(self) -> None:
         def list_parts() -> Iterator[tuple[History, ReadingBlock]]:
-            blocks = [block for block in self.history.blocks if not self._needs_build(block)]
+            unbuilt = set(self._list_unbuilt_blocks())
+            blocks = [block for block in self.history.blocks if block not in unbuilt]
             digests = dict.fromkeys(blocks, self._digests)
             for block, changes in self._compare_chunks(digests, lambda: None):
                 if changes is None:
@@ -432,15 +433,18 @@ class HistoryLoader:
             if not self._is_read_only:
                 self._screening_file.accept_restored_file()
 
-    def _needs_build(self, block: History) -> bool:
-        if not block.is_loaded or block.needs_reload or self._states[block].is_outdated:
-            return True
-        if (latest := block.latest_timestamp) is None:
-            return False
+    def _list_unbuilt_blocks(self) -> list[History]:
+        """Return the blocks that must be built from the store."""
         # The readings of a block that has been silent for a whole window have expired.
-        window_s = (block.parameters.history_days + 2) * DAY_S
-        newest = self._store.get_latest_timestamp(end := get_loadable_end()) or 0
-        return not newest - window_s <= latest < end
+        start, end = self._find_times().start - DAY_S, get_loadable_end()
+        return [
+            block
+            for block, state in self._states.items()
+            if not block.is_loaded
+            or block.needs_reload
+            or state.is_outdated
+            or not start <= (block.latest_timestamp or start) < end
+        ]
 
     def _list_unloaded_blocks(self) -> list[History]:
         return [x for x, state in self._states.items() if not (x.is_loaded or state.is_outdated)]
@@ -490,4 +494,6 @@ def create_history_loader(
 
 def load_annotations(history: SiteHistory, configuration: SiteConfiguration) -> None:
     with suppress(InputError):  # ScreeningMonitor reports it
-        history.set_annotations(read_annotations(configuration.directory))
+        annotations = read_annotations(configuration.directory)
+        if annotations != history.annotations:  # setting them may wait for a block's screening
+            history.set_annotations(annotations)

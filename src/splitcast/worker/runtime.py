@@ -135,7 +135,7 @@ class SiteRuntime:
         if future := self.prepare_history(configuration):
             self._next_loader = None
             loader = future.result()
-            loader.load_changes()
+            loader.load_recent_writes()  # the next maintenance loads any other change
             load_annotations(loader.history, configuration)
         edge_digest = engine.exchange.get_edge_digest()
         engine.reconfigure(manifest, loader.history, options, read_instant())
@@ -220,6 +220,8 @@ class SiteRuntime:
         if loader is not self.loader:
             loader.update_blocks()
         loader.history.set_links(configuration.manifest.links)
+        load_annotations(loader.history, configuration)
+        loader.load_changes()
         return loader
 
     def _create_engine(self, configuration: SiteConfiguration, epoch: int) -> Engine:

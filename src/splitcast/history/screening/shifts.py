@@ -260,14 +260,16 @@ class ShiftFinder:
         age_limit = -(-MAX_READING_AGE_S // self._interval_s)
         gap_rows = MAX_GAP_S // self._interval_s + 1
         earlier_values, earlier_typical = inputs.read_rows(range(rows.start - gap_rows, rows.stop))
-        totals = np.cumsum(earlier_values >= 0, axis=0)
+        totals = np.cumsum(earlier_values >= 0, axis=0, dtype=np.int32)
         is_silent = is_partial[:, None] & (totals[gap_rows:] == totals[:-gap_rows])
         values, typical = values.copy(), np.where(is_silent, np.float32(np.nan), typical)
-        for start in reversed(range(gap_rows - age_limit, gap_rows)):
-            span = slice(start, start + len(rows))
-            is_filled = is_partial[:, None] & np.isnan(values) & (earlier_values[span] >= 0)
-            np.copyto(values, earlier_values[span], where=is_filled)
-            np.copyto(typical, earlier_typical[span], where=is_filled)
+        is_late = totals[gap_rows - 1 : -1] > totals[gap_rows - 1 - age_limit : -1 - age_limit]
+        indices, columns = np.nonzero(is_late & is_partial[:, None] & np.isnan(values))
+        # [late cell, age] The rows before each, newest first.
+        sources = indices[:, None] + (gap_rows - 1 - np.arange(age_limit))
+        ages = (earlier_values[sources, columns[:, None]] >= 0).argmax(axis=1)
+        values[indices, columns] = earlier_values[sources[:, 0] - ages, columns]
+        typical[indices, columns] = earlier_typical[sources[:, 0] - ages, columns]
         return measure_levels(values, typical, self._is_count)
 
     def _skip_rows(self, state: LevelState, levels: Floats, volumes: Floats) -> LevelState:
