@@ -35,7 +35,7 @@ ORIGIN_DELAY_RANGE_S = (2.0, 5.0)
 # An embedding of an older origin hardly helps: journal/bugs/bug-cf15-long-step-omits-neighbors.md.
 MAX_ORIGIN_LAG_S = 900
 # One publication forecasts at most this many blocks from new readings, which takes about 0.1 s.
-MAX_REFRESHED_BLOCK_COUNT = 12
+MAX_REFRESHED_BLOCK_COUNT = 6
 # A larger site forecasts the next origin ahead, in this multiple of the steps that its blocks need.
 ORIGIN_LEAD_FACTOR = 1.5
 

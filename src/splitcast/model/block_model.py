@@ -58,6 +58,9 @@ class BlockModel:
         self._member: OnlineMember | None = None
         self.blend = Blend()
 
+    def set_shared_member(self, shared: SharedMember) -> None:
+        self._shared, self._member = shared, None
+
     def load_state(self, saved: SavedQuantity | None, serving_weights: Weights) -> None:
         """`serving_weights` are the shared ones of the online member."""
         self.blend = Blend()

@@ -74,8 +74,12 @@ class QuantityModel:
         schedule: BlockSchedule,
         phase: int,
         workspace: Workspace,
+        previous: "QuantityModel | None" = None,
     ) -> None:
-        """`phase` is that of the `Optimizer`."""
+        """`phase` is that of the `Optimizer`. Call `load_state` next.
+
+        The unchanged blocks of `previous` move to this model, and keep their state.
+        """
         self.quantity = quantity
         self._network, self._shared = split_network, shared
         self._config, self._schedule = config, schedule
@@ -99,9 +103,20 @@ class QuantityModel:
             select_member(gradients, "online"),
             workspace if schedule.has_long_windows else None,
         )
-        self.blocks = [BlockModel(block, member, config) for block in split_network.blocks]
+        # Each with whether it has the newest serving weights, until the first `load_state`.
+        self._moved_blocks: dict[BlockModel, bool] = (
+            {item: index < previous._switched_count for index, item in enumerate(previous.blocks)}
+            if previous
+            else {}
+        )
+        reusable = {item.block: item for item in self._moved_blocks}
+        self.blocks: list[BlockModel] = [
+            reusable.get(block) or BlockModel(block, member, config)
+            for block in split_network.blocks
+        ]
+        for item in self.blocks:
+            item.set_shared_member(member)
         self._active_blocks: set[int] = set()  # in the middle of their windows
-        self.load_state({})
 
     @property
     def has_trained(self) -> bool:
@@ -192,16 +207,11 @@ class QuantityModel:
         self._switched_count = int(min(switched_count, len(self.blocks)))
         new, old = map(self._select_online, (self._optimizer.average, self._previous_average))
         for index, block in enumerate(self.blocks):
-            block.load_state(saved, new if index < self._switched_count else old)
+            is_switched = index < self._switched_count
+            if self._moved_blocks.get(block) != is_switched:
+                block.load_state(saved, new if is_switched else old)
+        self._moved_blocks = {}
         return saved is not None
-
-    def adopt_forecasters(self, other: "QuantityModel") -> None:
-        """Keep the cached forecasts of the blocks shared with `other`, whose state was loaded."""
-        sources = {(x.block, i < other._switched_count): x for i, x in enumerate(other.blocks)}
-        for index, item in enumerate(self.blocks):
-            if source := sources.get((item.block, index < self._switched_count)):
-                item.forecaster, item.blend.pending = source.forecaster, source.blend.pending
-        self._serving = None
 
     def _select_online(self, vector: Floats) -> Tensors:
         return select_member(self._shared.layout.create_views(vector), "online")

@@ -29,6 +29,7 @@ from splitcast.protocol.batch_schedule import get_cycle_count
 from splitcast.region.blocks import Partition
 from splitcast.region.manifest import Manifest, get_published_manifest
 from splitcast.schema.arrays import Booleans, Floats
+from splitcast.schema.quantities import Quantity
 
 __all__ = ["EncodedBatch", "ReturnedGradient", "SiteModel", "TrainResult"]
 
@@ -53,11 +54,16 @@ class SiteModel:
     ) -> None:
         """`partition` has the detector ids of each block. By default there is one block."""
         self._build_parts(manifest, site_id, config, partition, None)
+        self.load_state({})
+        self.has_discarded_state = False
 
     def reconfigure(
         self, manifest: Manifest, config: ModelConfig, partition: Partition = ()
     ) -> "SiteModel":
-        """Return a model with these weights, in which unchanged blocks keep what they computed."""
+        """Return a model with these weights, which takes over the unchanged blocks.
+
+        Afterward, only the forecasters of this model may still be used.
+        """
         model = SiteModel.__new__(SiteModel)
         is_comparable = config == self._config and manifest.parameters == self._parameters
         model._build_parts(
@@ -66,8 +72,6 @@ class SiteModel:
         model.load_state(self.get_state())
         if is_comparable:
             model._batches.adopt_batches(self._batches)
-            for quantity, item in model._models.items():
-                item.adopt_forecasters(self._models[quantity])
         return model
 
     def get_slot_digests(self, neighbor_id: str) -> tuple[tuple[int, ...], tuple[int, ...]]:
@@ -191,8 +195,17 @@ class SiteModel:
             average_interval=config.average_interval * schedule.use_count,
         )
         shared, workspace = SharedWeights(site.pretrained), Workspace()
-        self._models = {
-            quantity: QuantityModel(site, shared, quantity, config, schedule, seed >> 32, workspace)
+        self._models: dict[Quantity, QuantityModel] = {
+            quantity: QuantityModel(
+                site,
+                shared,
+                quantity,
+                config,
+                schedule,
+                seed >> 32,
+                workspace,
+                previous._models[quantity] if previous else None,
+            )
             for quantity in site.quantities
         }
         self._batches: BatchCache = BatchCache(site, schedule, seed, config)
