@@ -9,7 +9,7 @@ from splitcast.http import large_response
 from splitcast.server import forecast_endpoint
 from tests.support.api import build_forecast, build_large_forecast, encode_request
 from tests.support.cluster import wait_until
-from tests.support.forecasts import build_block_forecast
+from tests.support.forecasts import build_block_forecast, change_forecast
 
 
 @pytest.fixture
@@ -96,3 +96,18 @@ def test_subset_has_the_joint_values_again_after_another_client_got_the_fallback
     api.backend.get_forecast = lambda: joint  # the same content object as before
     assert client.send_request(request).parse_json()["forecasts"]["a"][0] == 21.4
     assert get_forecast().content is not joint.content
+
+
+def test_events_equal_the_responses_after_each_change(api):
+    generator = np.random.default_rng(1)
+    api.backend.forecast = forecast = build_block_forecast(generator, 8, block_size=2)
+    query, client = f"?detectors={','.join(forecast.detector_ids[4:0:-1])}", api.connect()
+    client.send_request(encode_request(f"/v1/forecast/stream{query}"))
+    for _ in range(15):
+        _, data, _ = (client.stream.readline() for _ in range(3))
+        assert data == b"data: %b\n" % api.send_request(encode_request(f"/v1/forecast{query}")).body
+        for _ in range(3):
+            forecast = change_forecast(generator, forecast)
+        api.backend.forecast = forecast = dataclasses.replace(
+            forecast, latest_reading=forecast.step
+        )

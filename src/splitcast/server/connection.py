@@ -59,7 +59,6 @@ class HttpConnection(asyncio.Protocol):
         "_rejection",
         "_router",
         "_transport",
-        "_uses_tls",
         "_wait_start_time",
         "is_authenticated",
         "last_request_time",
@@ -72,7 +71,6 @@ class HttpConnection(asyncio.Protocol):
         self._is_last_response = False
         self._wait_start_time = -inf  # since when the client has awaited the next response
         self._has_timed_out = False  # so the client has given up its pipelined changes too
-        self._uses_tls = False
         self._router = router
         self._counters = router.counters
         self._head: Head | None = None  # of its last forecast request
@@ -100,31 +98,46 @@ class HttpConnection(asyncio.Protocol):
         self._router.streams.remove_stream(self)
 
     def data_received(self, data: bytes) -> None:
-        now = clock_gettime(CLOCK_BOOTTIME)
-        head = self._head
-        response = head.answer_request(data, now) if head is not None and self._is_idle else None
-        if response is not None:
+        """`HttpsConnection` repeats these lines, since a call costs a cold server 3% of a request.
+
+        The transport has just read from the descriptor and has no pending output, so a direct write
+        is safe. It saves a twentieth of the CPU time of a request.
+        """
+        head, now = self._head, clock_gettime(CLOCK_BOOTTIME)
+        if head is not None and self._is_idle and (response := head.answer_request(data, now)):
             self.last_request_time = now
-            if self._uses_tls and not (response := self._encrypt_data(response)):
-                return
-            # The transport has just read from the descriptor and has no pending output, so a
-            # direct write is safe. It saves a twentieth of the CPU time of a request.
             try:
                 sent_bytes = write(self._descriptor, response)
             except OSError:
                 sent_bytes = 0  # the transport repeats the call, and handles the error
-            if sent_bytes < len(response):
-                self._transport.write(response[sent_bytes:])
-                self._update_flow_control()
-        elif self._is_closing:
+            if (
+                sent_bytes < len(response)
+                or self._counters.open_connections >= MIN_CONNECTION_COUNT
+            ):
+                self._finish_write(response[sent_bytes:])
+        else:
+            self._receive_plaintext(data)
+
+    def _finish_write(self, unsent_data: bytes) -> None:
+        if unsent_data:
+            self._transport.write(unsent_data)
+            self._update_flow_control()
+        else:
+            self._limiter.iterations.count_request(self._transport)
+
+    def _receive_plaintext(self, data: bytes) -> None:
+        """Answer what the connection's previous head has not."""
+        if self._is_closing:
             return
-        elif (
-            self._is_idle
-            and (found := self._router.head_cache.find_head(data)) not in (None, head)
-            and self._admit_connection()
-        ):
-            self._head, self.is_authenticated = found, True
-            return HttpConnection.data_received(self, data)
+        head = self._router.head_cache.find_head(data) if self._is_idle else None
+        response = None
+        if head is not None and head is not self._head and self._admit_connection():
+            self._head, self.is_authenticated = head, True
+            self.last_request_time = read_monotonic()
+            response = head.answer_request(data, self.last_request_time)
+        if response:
+            self._write_data(response)
+            self._update_flow_control()
         else:
             self._input += data
             self._process_input()
@@ -299,8 +312,11 @@ class HttpConnection(asyncio.Protocol):
         if is_last:
             self._router.streams.remove_stream(self)
             self._is_streaming = False
-        (self._write_last_data if is_last else self._write_data)(event)
-        self._update_flow_control()
+            self._write_last_data(event)
+        else:
+            self._write_data(event)
+        if is_last or self._is_write_paused:
+            self._update_flow_control()
 
     def _write_response(self, response: bytes, request: Request) -> None:
         self._router.counters.responses_by_status[get_status_code(response)] += 1

@@ -6,7 +6,7 @@ subsets of detectors are not cached, so memory does not depend on the number of 
 
 import json
 import random
-from collections.abc import Collection, Hashable
+from collections.abc import Collection
 from typing import NamedTuple
 
 import orjson
@@ -59,17 +59,11 @@ class ForecastEncoder:
     def select_detectors(self, detectors: bytes | None) -> Selection:
         """`detectors` is the percent-encoded list of a query, or None for all."""
         if detectors is None:
-            return Selection(self.detectors, None, range(len(self._block_digests)))
+            return Selection(self.detectors, None, range(len(self.block_digests)))
         keys, blocks_by_key = dict.fromkeys(detectors.split(b",")), self.detectors.blocks_by_key
         if not keys.keys() <= blocks_by_key.keys():
             keys = resolve_detectors(keys, blocks_by_key)
         return Selection(self.detectors, keys, set(map(blocks_by_key.__getitem__, keys)))
-
-    def get_version(self, selection: Selection) -> Hashable:
-        """Return a value that changes whenever more than the steps of a response may have."""
-        if selection.keys is None:
-            return self._digest
-        return self._summary_digest + sum(map(self._block_digests.__getitem__, selection.blocks))
 
     def get_layout(self, variant: Variant) -> ResponseLayout:
         assert self._content is not None
@@ -93,13 +87,6 @@ class ForecastEncoder:
         chunks = generate_chunks(prefix, rows, separator, suffix)
         return LargeResponse(layout.head_template % (length, b""), chunks)
 
-    def encode_json_body(self, selection: Selection, variant: Variant) -> bytes:
-        if selection.keys is None:
-            return self.tags + b"".join(self.get_rows(selection, variant))
-        layout = self.get_layout(variant)
-        layout.render_blocks(selection.blocks)
-        return self.tags + b"".join(layout.encode_rows(selection.keys))
-
     def get_rows(self, selection: Selection, variant: Variant) -> Rows:
         """Return the part of a body that does not depend on the steps."""
         if selection.keys is None and (rows := self._site_rows.get(variant)):
@@ -115,13 +102,13 @@ class ForecastEncoder:
         if self._content is None or content.detectors != self.detectors.encoded_table:
             self.detectors: Detectors = Detectors(self.manifest, content.detectors)
             self._layouts.clear()
-            self._block_digests = list(map(xxh3_64_intdigest, content.blocks))
+            self.block_digests = list(map(xxh3_64_intdigest, content.blocks))
         else:
             for index, block in enumerate(content.blocks):
                 if block is not self._content.blocks[index]:
-                    self._block_digests[index] = xxh3_64_intdigest(block)
-        self._summary_digest = xxh3_64_intdigest(content.parts[0], self.detectors.digest)
-        self._digest = xxh3_64_intdigest(orjson.dumps(self._block_digests), self._summary_digest)
+                    self.block_digests[index] = xxh3_64_intdigest(block)
+        self.summary_digest = xxh3_64_intdigest(content.parts[0], self.detectors.digest)
+        self._digest = xxh3_64_intdigest(orjson.dumps(self.block_digests), self.summary_digest)
         self._site_rows.clear()
         self._content, summary = content, content.summary
         self._tag_fields: dict[str, object] = {

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable, Hashable
 from functools import partial
 from http import HTTPStatus
+from operator import itemgetter
 from time import monotonic
 
 from splitcast.http.authentication import Grant
@@ -16,7 +17,7 @@ from splitcast.schema import forecast_schema
 from splitcast.schema.forecast_query import DEFAULT_VARIANT, parse_forecast_query
 from splitcast.server.backend import ServingBackend
 from splitcast.server.forecast_encoding import ForecastEncoder, Selection, encode_not_modified
-from splitcast.server.forecast_formats import ResponseLayout
+from splitcast.server.forecast_formats import JsonLayout, ResponseLayout
 from splitcast.server.forecast_stream import UNAVAILABLE, EventStream
 
 UNAVAILABLE_RESPONSE_TTL_S = 0.25  # its cause comes from the status, which is costly to build
@@ -137,14 +138,24 @@ class ForecastService:
 
 
 class _StreamQuery:
-    """The `EventSource` of a stream. It resolves the query's detectors only when those change."""
+    """The `EventSource` of a stream. It keeps all that a change of the values leaves valid."""
 
-    __slots__ = ("_detectors", "_selection", "_service", "_unavailable_response", "_variant")
+    __slots__ = (
+        "_block_flags",
+        "_detectors",
+        "_flags",
+        "_select_blocks",
+        "_selection",
+        "_service",
+        "_unavailable_response",
+        "_variant",
+    )
 
     def __init__(self, service: ForecastService, query: bytes) -> None:
         self._service = service
         self._detectors, self._variant = parse_forecast_query(query)
         self._selection: Selection | None = None
+        self._block_flags: object = None  # those of its blocks, from which `_flags` was encoded
 
     def get_version(self, forecast: ServedForecast | None) -> Hashable | None:
         if forecast is None:
@@ -154,15 +165,33 @@ class _StreamQuery:
             return UNAVAILABLE
         (encoder := self._service.encoder).set_forecast(forecast)
         if (selection := self._selection) is None or selection.detectors is not encoder.detectors:
-            selection = self._selection = encoder.select_detectors(self._detectors)
+            selection = self._select_detectors(encoder)
         if len(selection.blocks) > MAX_INLINE_BLOCK_COUNT and self._service.start_rendering(
             encoder.get_layout(self._variant), selection
         ):
             return None
-        return encoder.get_version(selection)
+        return hash((encoder.summary_digest, self._select_blocks(encoder.block_digests)))
 
     def encode_data(self, forecast: ServedForecast | None) -> bytes:
         if forecast is None:
             return self._unavailable_response.partition(b"\r\n\r\n")[2]
-        assert self._selection is not None
-        return self._service.encoder.encode_json_body(self._selection, self._variant)
+        encoder, selection = self._service.encoder, self._selection
+        assert selection is not None
+        if selection.keys is None:
+            return encoder.tags + b"".join(encoder.get_rows(selection, self._variant))
+        layout = encoder.get_layout(self._variant)
+        assert isinstance(layout, JsonLayout)
+        layout.render_blocks(selection.blocks)
+        if (block_flags := self._select_blocks(layout.block_flags)) != self._block_flags:
+            self._flags = layout.encode_flags(selection.keys)
+        self._block_flags = block_flags  # the next comparison is then by identity
+        return encoder.tags + b"".join(layout.encode_rows(selection.keys, self._flags))
+
+    def _select_detectors(self, encoder: ForecastEncoder) -> Selection:
+        """Use the layout's own key objects, which all streams share and which compare at once."""
+        detectors, keys, blocks = encoder.select_detectors(self._detectors)
+        shared_keys = keys and tuple(map(detectors.get_shared_key, keys))
+        self._selection = Selection(detectors, shared_keys, tuple(blocks))
+        self._select_blocks = itemgetter(*blocks)
+        self._block_flags = None
+        return self._selection

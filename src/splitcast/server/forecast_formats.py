@@ -49,10 +49,17 @@ class Detectors:
         self.keys = [quote(each).encode() for each in table.ids]
         block_rows = [rows.tolist() for rows in table.list_block_rows()]
         self.block_ids = [[table.ids[row] for row in rows] for rows in block_rows]
-        self.block_keys = [[self.keys[row] for row in rows] for rows in block_rows]
+        self.block_keys: list[list[bytes]] = [
+            [self.keys[row] for row in rows] for rows in block_rows
+        ]
         self.blocks_by_key = {
             key: index for index, keys in enumerate(self.block_keys) for key in keys
         }
+
+    def get_shared_key(self, key: bytes) -> bytes:
+        """Return the object in `keys` that equals `key`."""
+        keys = self.block_keys[self.blocks_by_key[key]]
+        return keys[keys.index(key)]
 
 
 class ResponseLayout(ABC):
@@ -131,12 +138,14 @@ class JsonLayout(ResponseLayout):
         self._site_flags = b""  # encoded; empty if it is outdated
         # By block: the starts of its entries, its flags, and its keys that have one.
         self._prefixes: dict[int, list[bytes]] = {}
-        self._block_flags: dict[int, tuple[dict[str, list[str]], dict[bytes, None]]] = {}
+        self.block_flags: list[dict[str, list[str]] | None] = [None] * len(detectors.block_keys)
+        self._flagged_keys: dict[int, dict[bytes, None]] = {}
 
-    def encode_rows(self, keys: Collection[bytes] | None) -> list[bytes]:
+    def encode_rows(self, keys: Collection[bytes] | None, flags: bytes = b"") -> list[bytes]:
+        """A caller that has kept the result of `encode_flags` may pass it."""
         if keys is None:
             flags = self._site_flags = self._site_flags or _encode_flags(self._flags.values())
-        else:
+        elif not flags:
             flags = self.encode_flags(keys)
         text = b'%b"detector_flags":%b,"forecasts":{%b]}' % (
             self.context,
@@ -175,7 +184,7 @@ class JsonLayout(ResponseLayout):
         keys, ids = self._detectors.block_keys[index], self._detectors.block_ids[index]
         if index not in self._prefixes:
             self._prefixes[index] = [b"],%b:[" % orjson.dumps(each) for each in ids]
-        if index not in self._block_flags or flags != self._block_flags[index][0]:
+        if flags != self.block_flags[index]:
             flags_by_id = _group_flags(flags)
             flagged = {
                 key: (detector_id, flags_by_id[detector_id])
@@ -183,13 +192,14 @@ class JsonLayout(ResponseLayout):
                 if detector_id in flags_by_id
             }
             self._flags.update(dict.fromkeys(keys) | flagged)
-            self._block_flags[index], self._site_flags = (flags, dict.fromkeys(flagged)), b""
+            self.block_flags[index], self._flagged_keys[index] = flags, dict.fromkeys(flagged)
+            self._site_flags = b""
         for name, values in fields.items():
             texts = map(add, self._prefixes[index], _format_rows(values))
             entries = dict(zip(keys, texts, strict=True))
             if name == "forecast":
                 self.entries.update(entries)
-                self.plain_entries.update(entries | self._block_flags[index][1])
+                self.plain_entries.update(entries | self._flagged_keys[index])
             else:
                 if (included := self._included.get(name.encode())) is None:
                     included = self._included[name.encode()] = self.entries.copy()  # for its order

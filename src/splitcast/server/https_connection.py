@@ -7,7 +7,10 @@ The event loop's own TLS transport hides a connection until its handshake comple
 import ssl
 from collections.abc import Callable
 from contextlib import suppress
+from os import write
+from time import CLOCK_BOOTTIME, clock_gettime
 
+from splitcast.http.iteration_limit import MIN_CONNECTION_COUNT
 from splitcast.http.limits import ConnectionLimiter
 from splitcast.http.tls import ServerContexts
 from splitcast.server.connection import HttpConnection
@@ -42,15 +45,14 @@ class HttpsConnection(HttpConnection):
         self, router: Router, limiter: ConnectionLimiter, contexts: ServerContexts
     ) -> None:
         super().__init__(router, limiter)
-        self._uses_tls = True
         self._contexts = contexts
         self._handshake_bytes: int | None = 0  # None once the handshake is complete
         self._has_client_hello = False
         self._is_session_closed = False  # by the client's close_notify or by a protocol error
 
     def data_received(self, data: bytes) -> None:
-        if len(data) > _SLICE_BYTES:
-            for offset in range(0, len(data), _SLICE_BYTES):
+        if (size := len(data)) > _SLICE_BYTES:
+            for offset in range(0, size, _SLICE_BYTES):
                 if not self._transport.is_closing():
                     self.data_received(data[offset : offset + _SLICE_BYTES])
             return
@@ -64,7 +66,6 @@ class HttpsConnection(HttpConnection):
                 self._continue_handshake(data, self._handshake_bytes)
             # A buffer of the input's size is cheap to allocate. Only a record that began in earlier
             # input can fill it, and the rest of that record then waits in the session.
-            size = len(data)
             has_input = True
             while has_input:
                 if not (fragment := self._read_plaintext(size)):
@@ -81,7 +82,32 @@ class HttpsConnection(HttpConnection):
             self._is_session_closed = True
             plaintext = b""  # no response can be encrypted after a fatal alert
         if plaintext:
-            HttpConnection.data_received(self, plaintext)
+            head, now = self._head, clock_gettime(CLOCK_BOOTTIME)
+            if (
+                head is not None
+                and self._is_idle
+                and not self._is_session_closed
+                and (response := head.answer_request(plaintext, now))
+            ):
+                self.last_request_time = now
+                try:
+                    if len(response) > _SLICE_BYTES:
+                        response = self._encrypt_slices(response)
+                    else:
+                        self._write_plaintext(response)
+                        response = self._output.read()
+                    sent_bytes = write(self._descriptor, response)
+                except ssl.SSLError:
+                    return self._transport.abort()
+                except OSError:
+                    sent_bytes = 0  # the transport repeats the call, and handles the error
+                if (
+                    sent_bytes < len(response)
+                    or self._counters.open_connections >= MIN_CONNECTION_COUNT
+                ):
+                    self._finish_write(response[sent_bytes:])
+                return
+            self._receive_plaintext(plaintext)
         if self._output.pending and not self._transport.is_closing():
             self._transport.write(self._output.read())
         if self._is_session_closed or self._is_write_paused:
