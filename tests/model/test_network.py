@@ -95,7 +95,7 @@ def test_split_training_gives_the_gradients_of_one_graph(monkeypatch, quantity):
             groups = [
                 network.encode_groups(weights[name][-1], *x[:2]) for x in batch.samples.chunks
             ]
-            live = sites[name].select_slots(groups, groups[0].shape[:2])
+            live = sites[name].select_slots(groups, 0 * groups[0][..., :1])
             slots = np.concatenate([live, batch.samples.expectations], 1).mT  # in double precision
             sent[name] = np.split(slots, len(sites) - 1, axis=1)
         for name, site in region.manifest.sites.items():

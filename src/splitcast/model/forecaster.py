@@ -18,7 +18,6 @@ from splitcast.model.block_forecast import Prediction, predict_block
 from splitcast.model.block_network import BlockInputs
 from splitcast.model.edge_layout import SLOT_COUNT
 from splitcast.model.encoder_inputs import ChunkInputs
-from splitcast.model.features import EXPECTATION_COUNT
 from splitcast.model.live_inputs import LiveInputCache, LiveInputs, join_blocks
 from splitcast.model.network import CHANNEL_COUNT, LIVE_CHANNEL_COUNT, Weights
 from splitcast.model.quantity_forecaster import QuantityForecaster
@@ -138,15 +137,16 @@ class Forecaster:
 
     def _encode_chunks(self, quantity: Quantity, chunks: list[ChunkInputs | None]) -> Floats:
         """Return [neighbor, 1, EMBEDDING_SIZE]."""
-        weights, groups = self.parts[quantity].encoder, list[Floats | None]()
+        weights, groups = self.parts[quantity].encoder, list[Floats]()
         for index, inputs in enumerate(chunks):
             entry = self._channels.get((quantity, index))
             if inputs and (entry is None or entry[0] is not inputs):
                 live = network.encode_groups(weights, inputs.features, inputs.live_weights)
                 entry = inputs, np.concatenate([live, inputs.expectations], 1)
                 self._channels[quantity, index] = entry
-            groups.append(entry[1] if inputs and entry else None)
-        slots = self._network.select_slots(groups, (1, LIVE_CHANNEL_COUNT + EXPECTATION_COUNT))
+            shape = 1, CHANNEL_COUNT, len(self._network.layout.chunks[index].groups)
+            groups.append(entry[1] if inputs and entry else np.zeros(shape, np.float32))
+        slots = self._network.select_slots(groups, np.zeros((1, CHANNEL_COUNT, 1), np.float32))
         live, expectations = slots[:, :LIVE_CHANNEL_COUNT], slots[:, LIVE_CHANNEL_COUNT:]
         return self._network.pack_embeddings(live, expectations, quantity)
 

@@ -2,11 +2,14 @@
 
 from functools import partial
 
+import numpy as np
+
 from splitcast.model import network
 from splitcast.model.batches import Batch
 from splitcast.model.compiler.autodiff import Tape, compute_gradients
 from splitcast.model.compiler.executor import CompiledFunction, Workspace
 from splitcast.model.compiler.trace import Trace
+from splitcast.model.features import ENCODER_FEATURE_COUNT
 from splitcast.model.network import LIVE_CHANNEL_COUNT
 from splitcast.model.parameters import Tensors
 from splitcast.model.site_layout import ChunkLayout
@@ -29,24 +32,17 @@ class OnlineEncoder:
         self._network, self._chunks = split_network, split_network.layout.chunks
         self._weights = {x: weights[x] for x in weights if x.startswith("encoder.")}
         self._gradients = gradients
-        self._forward_passes = [
-            CompiledFunction(self._encode_features, workspace) for _ in self._chunks
-        ]
+        self._forward_pass = CompiledFunction(partial(self._encode_chunks, quantity), workspace)
         self._backward_passes = [
             CompiledFunction(partial(self._backpropagate_slots, chunk), workspace)
             for chunk in self._chunks
         ]
-        self._packing = CompiledFunction(
-            lambda _, live, fixed: [split_network.pack_embeddings(live, fixed, quantity)], workspace
-        )
 
     def compute_embeddings(self, batch: Batch) -> Floats:
-        groups = [
-            None if inputs is None else function.run(inputs.features, inputs.live_weights)[0]
-            for function, inputs in zip(self._forward_passes, batch.chunks, strict=True)
-        ]
-        live = self._network.select_slots(groups, (BATCH_SIZE, LIVE_CHANNEL_COUNT))
-        return self._packing.run(live, batch.expectations)[0]
+        arrays: list[Floats] = []
+        for chunk, inputs in zip(self._chunks, batch.chunks, strict=True):
+            arrays += inputs[:2] if inputs else _create_withheld_inputs(chunk)
+        return self._forward_pass.run(batch.expectations, *arrays)[0]
 
     def add_gradients(self, batch: Batch, embedding_gradient: Floats) -> None:
         """The forward pass is repeated, with weights that are up to 5 updates newer."""
@@ -57,8 +53,14 @@ class OnlineEncoder:
             if inputs and (gradient := all_slots.take(chunk.slot_indexes, axis=2)).any():
                 function.run(inputs.features, inputs.live_weights, gradient)
 
-    def _encode_features(self, trace: Trace, features: Floats, pooling: Floats) -> list[Floats]:
-        return [network.encode_groups(self._bind_weights(trace), features, pooling)]
+    def _encode_chunks(
+        self, quantity: Quantity, trace: Trace, expectations: Floats, *arrays: Floats
+    ) -> list[Floats]:
+        """`arrays` has the features and the pooling of each chunk in turn."""
+        weights, site = self._bind_weights(trace), self._network
+        groups = list(map(partial(network.encode_groups, weights), arrays[::2], arrays[1::2]))
+        zeros = trace.bind_array(np.zeros((BATCH_SIZE, LIVE_CHANNEL_COUNT, 1), np.float32))
+        return [site.pack_embeddings(site.select_slots(groups, zeros), expectations, quantity)]
 
     def _backpropagate_slots(
         self, chunk: ChunkLayout, trace: Trace, features: Floats, pooling: Floats, gradient: Floats
@@ -73,3 +75,9 @@ class OnlineEncoder:
 
     def _bind_weights(self, trace: Trace) -> Tensors:
         return {name: trace.bind_array(tensor) for name, tensor in self._weights.items()}
+
+
+def _create_withheld_inputs(chunk: ChunkLayout) -> list[Floats]:
+    """Return features and a pooling of zeros."""
+    shapes = (ENCODER_FEATURE_COUNT, len(chunk.membership)), chunk.membership.shape
+    return [np.zeros((BATCH_SIZE, *shape), np.float32) for shape in shapes]

@@ -220,8 +220,12 @@ class QuantityModel:
         self, batch: EncodedBatch, embeddings: Floats, mask: Booleans
     ) -> TrainResult:
         """Write the gradients of the shared weights, as a sum over the step's blocks."""
-        gradients, has_gradient = np.zeros_like(embeddings), np.zeros(len(embeddings), np.bool_)
-        error_sum, label_count, block_ids, earlier_sum = 0.0, 0, list[int](), None
+        gradients, has_gradient = (
+            np.zeros(embeddings.shape, np.float32),
+            np.zeros(len(embeddings), np.bool_),
+        )
+        error_sum, label_count, earlier_sum = 0.0, 0, None
+        block_ids: list[int] = []
         self._gradient.fill(0)
         is_labeled = batch.samples.quantity == self.quantity
         for turn in self._schedule.get_turns(batch.step) if is_labeled else ():
@@ -259,7 +263,7 @@ class QuantityModel:
                 norms = np.sqrt((gradient * gradient).sum(axis=(1, 2), keepdims=True))
                 gradient *= limit / np.maximum(norms, limit)
             use_count = min(optional[0], self._use_count) if optional else 1
-            self._encoder.add_gradients(stashed.samples, gradient * np.float32(use_count))
+            self._encoder.add_gradients(stashed.samples, gradient * use_count)
             highest_count = max(highest_count, use_count)
         return highest_count
 

@@ -61,14 +61,9 @@ class SplitNetwork:
         is_withheld = self.ledger.find_withheld_groups(origins, live_origin)[:, groups]
         return gather_chunk_inputs(chunk, rules, blocks, is_withheld, self._low_count)
 
-    def select_slots(self, chunks: Sequence[Floats | None], shape: tuple[int, int]) -> Floats:
-        """[*shape, group] per chunk, or None if it is withheld -> [*shape, S] of all neighbors"""
-        groups = [
-            np.zeros((*shape, len(chunk.groups)), np.float32) if values is None else values
-            for chunk, values in zip(self.layout.chunks, chunks, strict=True)
-        ]
-        groups.append(np.zeros((*shape, 1), np.float32))
-        return np.concatenate(groups, 2).take(self.layout.slot_groups, axis=2)
+    def select_slots(self, chunks: Sequence[Floats], zeros: Floats) -> Floats:
+        """[B, C, group] per chunk, and [B, C, 1] for unused slots -> [B, C, S] of all neighbors"""
+        return np.concatenate([*chunks, zeros], 2).take(self.layout.slot_groups, axis=2)
 
     def pack_embeddings(self, live: Floats, expectations: Floats, quantity: Quantity) -> Floats:
         """[B, channel, S] twice -> [neighbor, B, EMBEDDING_SIZE], as it leaves the site."""

@@ -147,6 +147,12 @@ class _Traced(NDArrayOperatorsMixin):
         result[...] = self
         return result
 
+    def take(self, indexes: Array, axis: int) -> "_Traced":
+        """`indexes` are constants within the range. The default mode would buffer the output."""
+        result = self._trace.add_temporary(self._value.take(indexes, axis))
+        self._trace.add_call(np.ndarray.take, self, indexes, axis, result, "wrap", output_index=3)
+        return result
+
     def sum(self, axis: int | tuple[int, ...] | None = None, keepdims: bool = False) -> "_Traced":
         return self._reduce_axes(np.add, axis, keepdims)
 
