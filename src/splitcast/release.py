@@ -77,10 +77,11 @@ def run_pinned_module(files: dict[str, _PinnedFile], name: str) -> None:
 
 
 def list_package_files(directory: Path) -> list[Path]:
-    paths = (
-        map(Path, _pinned_files) if _pinned_files else filter(Path.is_file, directory.rglob("*"))
-    )
-    return [path for path in paths if directory in path.parents and path.suffix != ".pyc"]
+    if _pinned_files:
+        paths = [Path(name) for name in _pinned_files if name.startswith(f"{directory}/")]
+    else:
+        paths = list(filter(Path.is_file, directory.rglob("*")))
+    return [path for path in paths if path.suffix != ".pyc"]
 
 
 def read_package_file(path: Path) -> bytes:

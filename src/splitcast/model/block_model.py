@@ -26,6 +26,9 @@ from splitcast.schema.quantities import Quantity
 # The correlations are a block's largest saved array. After the first changes of the serving
 # weights they move slowly, and are replaced only at one change in CORRELATION_PERIOD.
 EARLY_AVERAGE_COUNT, CORRELATION_PERIOD = 16, 4
+# For a live site of many blocks, whose disk writes they would dominate. It is a quarter of the time
+# over which the correlations decay.
+LARGE_SITE_CORRELATION_PERIOD = 16
 
 
 class SharedMember(NamedTuple):
@@ -117,10 +120,8 @@ class BlockModel:
         count = update_count // self._config.average_interval
         if self._correlations:
             self._correlations.sum_rows()
-            if (
-                count < EARLY_AVERAGE_COUNT
-                or (count + self.block.block_id) % CORRELATION_PERIOD == 0
-            ):
+            period = CORRELATION_PERIOD if self._shared.workspace else LARGE_SITE_CORRELATION_PERIOD
+            if count < EARLY_AVERAGE_COUNT or (count + self.block.block_id) % period == 0:
                 self._replace_sums(self._correlations.sums)
         self._replace_forecaster(serving_weights)
 

@@ -11,23 +11,31 @@ from contextlib import contextmanager
 
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8
 PR_SET_THP_DISABLE = 41
+KEPT_HEAP_SIZE = 1 << 20
 # A thread that waits for the GIL wakes up at the switch interval, and then asks for it. A short one
 # serves it sooner beside a long job, but makes work while the holder itself waits for a CPU.
 SHORT_SWITCH_INTERVAL_S, LONG_SWITCH_INTERVAL_S = 0.0005, 0.025
 
+_LIBC = ctypes.CDLL(None)
+
 
 def configure_process(heap_block_bytes: int = 2 << 20) -> None:
     """An allocation under `heap_block_bytes` reuses freed memory, instead of a new mapping."""
-    libc = ctypes.CDLL(None)
     # Keep a step's temporary arrays in the heap, instead of faulting them in on every step.
-    if hasattr(libc, "mallopt"):
-        libc.mallopt(M_ARENA_MAX, 1)
-        libc.mallopt(M_MMAP_THRESHOLD, heap_block_bytes)
-        libc.mallopt(M_TRIM_THRESHOLD, 4 * heap_block_bytes)
+    if hasattr(_LIBC, "mallopt"):
+        _LIBC.mallopt(M_ARENA_MAX, 1)
+        _LIBC.mallopt(M_MMAP_THRESHOLD, heap_block_bytes)
+        _LIBC.mallopt(M_TRIM_THRESHOLD, 4 * heap_block_bytes)
     # NumPy requests huge pages for the history, which gains nothing from them. A virtual machine
     # may return its free ones to the host, and the first access to one then takes about 20 ms.
-    libc.prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0)
+    _LIBC.prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0)
     sys.setswitchinterval(SHORT_SWITCH_INTERVAL_S)
+
+
+def release_free_memory() -> None:
+    """Return the heap's free pages to the kernel, except for those of a step's temporaries."""
+    if hasattr(_LIBC, "malloc_trim"):
+        _LIBC.malloc_trim(KEPT_HEAP_SIZE)
 
 
 class SwitchInterval:

@@ -16,6 +16,7 @@ from splitcast.ipc.reconfiguration import report_failure, watch_directory
 from splitcast.schema.problems import Problem
 from splitcast.storage.readings.changes import run_operations
 from splitcast.storage.readings.store import ReadingStore
+from splitcast.system.tuning import release_free_memory
 from splitcast.worker.monitors.site_monitor import SiteMonitor
 from splitcast.worker.runtime import SiteRuntime
 from splitcast.worker.worker_backend import WorkerBackend
@@ -23,6 +24,8 @@ from splitcast.worker.worker_backend import WorkerBackend
 MIN_PERIOD_S = 0.5  # during an import, which changes the store all the time
 MAX_PERIOD_S = 10.0  # without a change
 RETENTION_PERIOD_S = 3600
+# Preparing a set of batches leaves 7 MB free in the heap. A release repeats their page faults.
+MEMORY_RELEASE_PERIOD_S = 5.0
 READING_STORE_FAILED = Problem(
     "reading_store_failed", "critical", "reading store failed", "run `splitcast site doctor`"
 )
@@ -40,6 +43,7 @@ class Maintenance:
     ) -> None:
         self._backend, self._runtime = backend, runtime
         self._readings, self._monitor = readings, monitor
+        self._release_time = 0.0
         self._retention_time = time.monotonic() + RETENTION_PERIOD_S
 
     def run_passes(self, failures: dict[str, Problem], after_pass: Callable[[], None]) -> None:
@@ -57,6 +61,9 @@ class Maintenance:
                 with report_failure(failures, READING_STORE_FAILED), self._request_repair():
                     self._run_pass()
                 after_pass()
+                if (now := time.monotonic()) >= self._release_time:
+                    self._release_time = now + MEMORY_RELEASE_PERIOD_S
+                    release_free_memory()
                 if signal.sigtimedwait(
                     [signal.SIGIO], MAX_PERIOD_S if is_serving else MIN_PERIOD_S
                 ):

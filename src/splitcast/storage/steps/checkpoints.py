@@ -45,7 +45,7 @@ from splitcast.storage.steps.step_log import (
 CHECKPOINT_FORMAT_VERSION = 4
 AUDIT_RECORD_LIMIT = 3600
 MAP_SIZE = 4 << 30
-MIN_LOG_CAPACITY = 4 << 20  # bytes; the log of a larger model may reach the model's size
+MIN_LOG_CAPACITY = 4 << 20  # bytes; the log of a larger model may reach twice its size
 STATE_KEY = b"state"
 AUDIT_PREFIX = b"audit:"
 ARRAY_PREFIX = b"model:"
@@ -82,7 +82,7 @@ class _Content:
         if arrays.keys() != self.arrays.keys():
             self.checksums = {name: self.checksums.get(name, x) for name, x in arrays.items()}
             model_size = sum(len(array.data) for array in arrays.values())
-            self.log_capacity = max(MIN_LOG_CAPACITY, model_size)
+            self.log_capacity = max(MIN_LOG_CAPACITY, 2 * model_size)
         for name, array in arrays.items():
             if (previous := self.arrays.get(name)) is array or previous == array:
                 continue
@@ -127,7 +127,7 @@ class CheckpointStore:
 
     def load(self) -> SavedState:
         with self.environment.begin_read() as transaction:
-            logged = self._read_log(transaction, with_arrays=True)
+            logged = self._read_log(transaction, (STATE_KEY, ARRAY_PREFIX))
             if (value := logged.get(STATE_KEY) or transaction.get(STATE_KEY)) is None:
                 if transaction.id() > 0:
                     raise CorruptStoreError(f"store {self.directory} is corrupt: no saved state")
@@ -147,7 +147,8 @@ class CheckpointStore:
     def load_provenance(self) -> Provenance:
         """Unlike `load`, this decodes no weights."""
         with self.environment.begin_read() as transaction:
-            value = self._read_log(transaction).get(STATE_KEY) or transaction.get(STATE_KEY)
+            logged = self._read_log(transaction, (STATE_KEY,))
+            value = logged.get(STATE_KEY) or transaction.get(STATE_KEY)
         return self._decode_value(value, SavedState).provenance if value else Provenance.LOST
 
     def load_readings_mark(self) -> ReadingsMark:
@@ -258,7 +259,7 @@ class CheckpointStore:
         base = secrets.token_bytes(BASE_SIZE)
         array_keys = {ARRAY_PREFIX + name.encode() for name in content.arrays}
         with self.environment.begin_write() as transaction:
-            # Without a base, `content` has every array, so no logged update is needed.
+            # Without a base, `content` has every array and the state, so none is replayed.
             records = {} if content.base else self._read_log(transaction)
             records |= content.logged_records | {BASE_KEY: add_checksum(base)}
             for key in sorted(records):
@@ -269,14 +270,15 @@ class CheckpointStore:
         content.base, content.number, content.logged_records = base, 0, {}
 
     def _read_log(
-        self, transaction: lmdb.Transaction, with_arrays: bool = False
+        self, transaction: lmdb.Transaction, replayed_prefixes: tuple[bytes, ...] = ()
     ) -> dict[bytes, bytes]:
-        """Return the newest value of each logged key. An array is right only `with_arrays`."""
+        """Return the newest logged values. The state and arrays need their `replayed_prefixes`."""
         if (value := transaction.get(BASE_KEY)) is None:
             return {}
         records: dict[bytes, bytes] = {}
         buffers: dict[bytes, bytearray] = {}  # of the arrays that have updates
         decoders: dict[bytes, DeltaDecoder] = {}
+        with_arrays = ARRAY_PREFIX in replayed_prefixes
 
         def get_value(key: bytes) -> bytes:
             return records.get(key) or bytes(transaction.get(key) or b"")
@@ -286,7 +288,7 @@ class CheckpointStore:
             for key in entry.records:
                 buffers.pop(key, None)
                 decoders.pop(key, None)
-            for key, patch in entry.patches.items():
+            for key, patch in entry.patches.items() if STATE_KEY in replayed_prefixes else ():
                 records[key] = decode_patch(records[key], patch)
             try:
                 for key, update in entry.updates.items() if with_arrays else ():

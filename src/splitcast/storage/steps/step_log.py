@@ -130,7 +130,9 @@ class StepLog:
 
     def _scan_file(self, base: bytes) -> list[LogEntry]:
         try:
-            content = memoryview(self.path.read_bytes())
+            with self.path.open("rb") as file:
+                content = memoryview(file.read())
+                _drop_cached_pages(file.fileno())
         except FileNotFoundError:
             return []
         except OSError as error:
@@ -153,7 +155,7 @@ class StepLog:
         payload = content[HEADER.size :][:size]
         if compute_checksum(payload) != checksum:
             return None, 0
-        entry = msgpack.decode(payload, type=LogEntry)
+        entry = _DECODER.decode(payload)
         if entry.format_version > FORMAT_VERSION:
             raise StorageError(
                 f"{self.path} has format version {entry.format_version}, expected {FORMAT_VERSION}"
@@ -171,4 +173,4 @@ def _drop_cached_pages(descriptor: int) -> None:
     os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-_ENCODER = msgpack.Encoder()
+_ENCODER, _DECODER = msgpack.Encoder(), msgpack.Decoder(LogEntry)
