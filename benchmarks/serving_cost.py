@@ -30,6 +30,7 @@ from verification.latency import build_histogram, summarize_histogram
 from verification.load_generator.runner import Workload, generate_load
 from verification.record import read_requests
 from verification.region import Region
+from verification.signals import is_extra_server, list_descendants
 
 WARMUP_S = 10.0
 
@@ -51,10 +52,10 @@ def run_nginx_processes(region: Region, port_offset: int, cpus: list[int]) -> It
 
 
 def read_cpu_time_s(region: Region) -> float:
-    """Sum over the threads of each site's first process, which is its server."""
-    paths = (
-        path for site in region.sites for path in Path(f"/proc/{site.pid}/task").glob("*/schedstat")
-    )
+    """Sum over the threads of each site's first process, and of its extra servers."""
+    pids = [site.pid for site in region.sites]
+    pids += [each.pid for pid in pids for each in filter(is_extra_server, list_descendants(pid))]
+    paths = (path for pid in pids for path in Path(f"/proc/{pid}/task").glob("*/schedstat"))
     return sum(int(path.read_text().split()[0]) for path in paths) / 1e9
 
 
@@ -81,10 +82,19 @@ def measure_serving(region: Region, workload: Workload) -> dict:
 @click.option("--port-offset", default=1000, help="From a site's API port to its nginx's.")
 @click.option("--site-cpus", type=parse_cpu_list, metavar="LIST", required=True)
 @click.option("--client-cpus", type=parse_cpu_list, metavar="LIST", required=True)
+@click.option("--https", is_flag=True, help="For a new region.")
 @click.option("--repeats", "repeat_count", default=3)
 @add_workload_options
 def main(
-    site_count, directory, base_port, port_offset, site_cpus, client_cpus, repeat_count, **fields
+    site_count,
+    directory,
+    base_port,
+    port_offset,
+    site_cpus,
+    client_cpus,
+    https,
+    repeat_count,
+    **fields,
 ) -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     os.sched_setaffinity(0, client_cpus)
@@ -93,6 +103,7 @@ def main(
         directory, log_path = stack.enter_context(create_run_directory(directory))
         if not (directory / "region.toml").exists():
             options = ["--sites", site_count, "--base-port", base_port, "--seed", workload.seed]
+            options += ["--https"] if https else []
             create_region(directory, options, site_cpus + client_cpus, log_path)
         arguments = ["cluster", "up", directory, "--no-restart"]
         supervisor = stack.enter_context(run_splitcast(arguments, site_cpus, log_path))

@@ -82,12 +82,18 @@ def compare_throughput(testbed: Testbed, repeat_count: int, duration_s: int) -> 
 @duration_option
 @clients_option
 @click.option("--rate", default=20_000, help="Requests per second.")
+@click.option(
+    "--connect-time", "connect_s", default=0, help="Seconds; 0 waits for all connections."
+)
 @click.pass_obj
-def measure_clients(testbed: Testbed, repeat_count, duration_s, client_count, rate) -> None:
+def measure_clients(
+    testbed: Testbed, repeat_count, duration_s, client_count, rate, connect_s
+) -> None:
     """Hold keep-alive connections to a site that starts with one process, and check each answer."""
-    workload = Workload(rate, duration_s, process_count=PROCESS_COUNT)
     for _ in range(repeat_count):
         with testbed.run_site() as site, tempfile.TemporaryDirectory() as directory:
+            start_at = connect_s and time.time() + connect_s
+            workload = Workload(rate, duration_s, process_count=PROCESS_COUNT, start_at=start_at)
             is_large = len(site.region.sites[0].detectors) >= LARGE_SITE_SIZE
             loads = [SiteLoad(1, client_count, 0.99 if is_large else 0.5, is_large)]
             with generate_load(site.region, workload, Path(directory), loads) as load:

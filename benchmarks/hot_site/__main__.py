@@ -144,11 +144,7 @@ def measure_memory(testbed: Testbed) -> None:
     head = encode_request(token=testbed.site.read_token).decode().removesuffix("\r\n")
     for name, connection_count, text in [
         ("idle after one request", 3000, f"{head}\r\n"),
-        (
-            "idle, above the connection limit",
-            5000 if testbed.site.ca_file else 12_000,
-            f"{head}\r\n",
-        ),
+        ("idle, at the connection limit", 13_000, f"{head}\r\n"),
         ("unfinished 60 KB head", 3000, f"{head}X: {'a' * 60_000}"),
         ("2,000 pipelined requests, never read", 1000, f"{head}\r\n" * 2000),
     ]:

@@ -11,7 +11,7 @@ from verification.client import SiteClient
 from verification.clock import get_time
 from verification.record import StatusPoll
 from verification.region import Region, Site
-from verification.signals import list_descendants
+from verification.signals import is_extra_server, list_descendants
 
 
 @dataclass(frozen=True)
@@ -39,7 +39,7 @@ def sample_site(site: Site) -> SiteSample:
         with suppress(psutil.NoSuchProcess):
             times = process.cpu_times()
             cpu_s += sum(times[:4])
-            server_cpu_s += sum(times[:2]) * (process.pid == site.pid)
+            server_cpu_s += sum(times[:2]) * (process.pid == site.pid or is_extra_server(process))
             written_bytes += process.io_counters().write_bytes
     status = status or StatusPoll(site.site_id, sent_at, get_time(), None, 0, 0, 0)
     return SiteSample(status, cpu_s, server_cpu_s, written_bytes)

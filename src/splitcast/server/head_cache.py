@@ -8,6 +8,7 @@ about a microsecond. journal/serving-fast-path.md has the gains.
 from collections.abc import Sequence
 from string import ascii_letters, digits
 
+from splitcast.http.authentication import Grant
 from splitcast.http.large_response import MIN_LARGE_BYTES
 from splitcast.http.limits import ApiCounters
 from splitcast.http.request_parser import MAX_FEED_BYTES, Request
@@ -43,7 +44,6 @@ class Head:
         "_forecasts",
         "_known_tags",
         "_layout",
-        "_named_grant",
         "_parts",
         "_response_headers",
         "_site_request",
@@ -66,7 +66,6 @@ class Head:
     ) -> None:
         self.is_cached = True
         self._backend, self._forecasts, self._counters = backend, forecasts, counters
-        self._named_grant = request.grant if request.grant and request.grant.name else None
         self._known_tags = request.headers.get(b"if-none-match")
         self._response_headers = response_headers
         self._suffix = LINE_END + header_block
@@ -114,7 +113,7 @@ class Head:
 
     def _update_steps(self, now: float) -> bool:
         """Put the current steps and the date into the responses, or return False."""
-        if self._named_grant or self._known_tags or not self.is_cached:
+        if self._known_tags or not self.is_cached:
             return False
         if (forecast := self._backend.get_forecast()) is None:
             return False
@@ -163,8 +162,8 @@ class Head:
         prefix, _, query = line.partition(b"?")
         if (
             prefix != b"GET /v1/forecast"
-            or (query and (len(query) > MAX_FEED_BYTES or query.strip(_QUERY_BYTES)))
-            or (self._named_grant and not self._named_grant.take_request())
+            or len(query) > MAX_FEED_BYTES
+            or query.strip(_QUERY_BYTES)
         ):
             return None
         try:
@@ -172,14 +171,27 @@ class Head:
         except Exception:
             response = None  # the router reports the error
         if not isinstance(response, bytes):
-            if self._named_grant:
-                self._named_grant.return_request()
             return None
         if response[9] == 0x32:  # the first digit of 200
             self._counters.cached_request_count += 1
         else:
             self._counters.responses_by_status[get_status_code(response)] += 1
         return add_headers(response, self._response_headers)
+
+
+class LimitedHead(Head):
+    """The head of a named token, which has an expiry and a rate limit."""
+
+    __slots__ = ("grant",)
+
+    grant: Grant
+
+    def answer_request(self, data: bytes, now: float) -> bytes | None:
+        if not self.grant.take_request():
+            return None
+        if (response := super().answer_request(data, now)) is None:
+            self.grant.return_request()
+        return response
 
 
 class HeadCache:
@@ -215,7 +227,7 @@ class HeadCache:
         ):
             if len(self._heads) >= MAX_CACHED_HEADS:
                 self.clear()
-            self._heads[header_block] = Head(
+            head = self._heads[header_block] = (LimitedHead if request.grant.name else Head)(
                 request,
                 header_block,
                 response_headers,
@@ -223,6 +235,8 @@ class HeadCache:
                 self._forecasts,
                 self._counters,
             )
+            if isinstance(head, LimitedHead):
+                head.grant = request.grant
 
     def find_head(self, data: bytes) -> Head | None:
         return self._heads.get(data.partition(LINE_END)[2])
