@@ -168,9 +168,13 @@ class HttpsConnection(HttpConnection):
         super()._write_last_data(records + self._output.read())
 
     def _encrypt_slices(self, plaintext: bytes) -> bytes:
-        records = []
-        for offset in range(0, len(plaintext), _SLICE_BYTES):
-            self._session.write(plaintext[offset : offset + _SLICE_BYTES])
+        """Only a client of large responses gets the larger buffer that full records need."""
+        records, size = (
+            [],
+            _MAX_RECORD_BYTES if len(plaintext) > _MAX_RECORD_BYTES else _SLICE_BYTES,
+        )
+        for offset in range(0, len(plaintext), size):
+            self._session.write(plaintext[offset : offset + size])
             records.append(self._output.read())
         return b"".join(records)
 
