@@ -11,13 +11,14 @@ import signal
 import subprocess
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import click
 import numpy as np
 
 from benchmarks.busy_site.stream_clients import run_stream_clients
-from benchmarks.busy_site.testbed import Testbed, create_directory
+from benchmarks.busy_site.testbed import Testbed, create_directory, sum_cpu_times_s
 from benchmarks.hot_site.measurements import print_result
 from splitcast.cli.cluster import parse_cpu_list
 from verification.latency import build_histogram, summarize_histogram
@@ -47,14 +48,16 @@ def main(context, site_cpus, client_cpus, detector_count, base_port, **fields) -
     context.obj = Testbed(directory, site_cpus, **fields)
 
 
-def run_wrk(url: str, token: str, duration_s: int) -> dict:
-    thread_count = len(os.sched_getaffinity(0))
+def run_wrk(url: str, token: str, duration_s: int, read_cpu_time_s: Callable[[], float]) -> dict:
+    thread_count, start_cpu_s = min(len(os.sched_getaffinity(0)), PROCESS_COUNT), read_cpu_time_s()
     command = ["wrk", f"-t{thread_count}", "-c256", f"-d{duration_s}", f"{url}/v1/forecast"]
     command += ["-H", f"Authorization: Bearer {token}"]
     output = subprocess.run(command, capture_output=True, text=True, check=True).stdout
     errors = re.findall(r"(?:Non-2xx.*:|connect|read|write|timeout) (\d+)", output)
+    request_count = int(re.search(r"(\d+) requests in", output)[1])
     return {
         "requests_per_s": float(re.search(r"Requests/sec: +(\S+)", output)[1]),
+        "cpu_us_per_request": 1e6 * (read_cpu_time_s() - start_cpu_s) / request_count,
         "error_count": sum(map(int, errors)),
     }
 
@@ -65,16 +68,16 @@ def run_wrk(url: str, token: str, duration_s: int) -> dict:
 @click.pass_obj
 def compare_throughput(testbed: Testbed, repeat_count: int, duration_s: int) -> None:
     """Saturate the site and nginx alternately. The site's first run starts with one process."""
-    with testbed.run_site() as site, testbed.run_nginx(site.region) as nginx_url:
+    with testbed.run_site() as site, testbed.run_nginx(site.region) as (nginx_url, nginx):
         (entry,) = site.region.sites
         for _ in range(repeat_count):
-            cpu_time_s = site.read_cpu_time_s()
-            result = run_wrk(entry.url, entry.read_token, duration_s)
-            result["cores"] = (site.read_cpu_time_s() - cpu_time_s) / duration_s
-            control = run_wrk(nginx_url, entry.read_token, duration_s)
-            result["nginx_requests_per_s"] = control["requests_per_s"]
+            result = run_wrk(entry.url, entry.read_token, duration_s, site.read_cpu_time_s)
+            control = run_wrk(
+                nginx_url, entry.read_token, duration_s, lambda: sum_cpu_times_s(nginx.children())
+            )
             result["ratio"] = result["requests_per_s"] / control["requests_per_s"]
-            print_result("throughput", result | site.describe_servers())
+            print_result("site", result | site.describe_servers())
+            print_result("nginx", control)
 
 
 @main.command("clients")

@@ -19,6 +19,10 @@ from tests.support.cluster import get_json, run_command, wait_until
 from verification.region import Region, load_region
 
 
+def sum_cpu_times_s(processes: list[psutil.Process]) -> float:
+    return sum(sum(process.cpu_times()[:2]) for process in processes)
+
+
 @dataclass(frozen=True)
 class RunningSite:
     region: Region
@@ -30,7 +34,7 @@ class RunningSite:
         return [main, *(child for child in main.children() if child.pid != self.worker_pid)]
 
     def read_cpu_time_s(self) -> float:
-        return sum(sum(server.cpu_times()[:2]) for server in self.list_servers())
+        return sum_cpu_times_s(self.list_servers())
 
     def describe_servers(self) -> dict:
         servers = self.list_servers()
@@ -62,8 +66,8 @@ class Testbed:
             yield RunningSite(replace(region, sites=[site]), process, worker_pid)
 
     @contextmanager
-    def run_nginx(self, region: Region) -> Iterator[str]:
-        """Yield the URL at which one process per core returns the site's present response."""
+    def run_nginx(self, region: Region) -> Iterator[tuple[str, psutil.Process]]:
+        """Yield its URL and its master. One process per core returns the site's response."""
         (site,), path = region.sites, self.directory / "nginx.conf"
         server = format_server(site, 1, "X25519:prime256v1").replace(
             " backlog", " reuseport backlog"
@@ -72,11 +76,11 @@ class Testbed:
         processes = f"worker_processes {len(self.site_cpus)}"
         path.write_text(path.read_text().replace("master_process off", processes))
         origin, _, port = site.url.rpartition(":")
-        with self._run_process(command):
+        with self._run_process(command) as process:
             (entry,) = build_inventory(self.directory)
             entry = replace_fields(entry, url=f"{origin}:{int(port) + 1}")
             wait_until(lambda: get_json(entry, "/"))
-            yield entry.url
+            yield entry.url, psutil.Process(process.pid)
 
     @contextmanager
     def _run_process(self, command: list) -> Iterator[subprocess.Popen]:
