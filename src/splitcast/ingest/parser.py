@@ -17,6 +17,7 @@ from msgspec import structs
 from splitcast.errors import InputError
 from splitcast.ingest.formats.csv_format import read_csv
 from splitcast.ingest.formats.json_format import read_json
+from splitcast.ingest.formats.native_format import read_native
 from splitcast.ingest.samples import aggregation, periods, validation
 from splitcast.ingest.samples.detector_index import DetectorIndex
 from splitcast.ingest.samples.doubts import check_doubt
@@ -77,7 +78,10 @@ class ReadingsParser:
         if self.mapping:
             return self.parse_pages([stream], source)
         head, context = _peek_head(stream), replace(self.context, source=source)
-        if is_json or head.startswith((b"{", b"[{")):
+        is_json |= head.startswith((b"{", b"[{"))
+        if native_samples := read_native(stream, context, is_json):
+            sample_set = native_samples
+        elif is_json:
             sample_set = read_json(stream, context)
         elif source.lower().endswith((".npz", ".npz.gz")):
             from splitcast.ingest.formats.npz_format import read_npz

@@ -35,6 +35,7 @@ from splitcast.storage.readings.chunks import CHUNK_INTERVALS, merge_blocks, sel
 from splitcast.storage.readings.operations import Operation
 from splitcast.storage.readings.records import ChunkDigests
 from splitcast.storage.readings.store import ReadingStore
+from splitcast.system.tuning import release_free_memory
 from splitcast.worker.history_builder import build_blocks, run_builder_processes
 from splitcast.worker.history_file import HistoryFile, delete_other_files
 from splitcast.worker.history_reader import (
@@ -187,7 +188,8 @@ class HistoryLoader:
         """
         with self._locks.building:
             deque(self._build_steps, maxlen=0)
-            self._load_files(self._list_unloaded_blocks(), self.load_changes)
+            if blocks := self._list_unloaded_blocks():
+                self._load_files(blocks, self.load_changes)
             rewrite_version = self._store.get_rewrite_version()
             if rewrite_version != self._rewrite_version:
                 self._accept_restored_screening()
@@ -345,9 +347,9 @@ class HistoryLoader:
             digests = self._states[block].file.load_readings(history := block.create_empty_copy())
             return None if digests is None else _Candidate(block, history, digests, True)
 
-        if blocks:
-            with ThreadPoolExecutor(LOADING_THREAD_COUNT, "history-file") as executor:
-                candidates = list(filter(None, executor.map(load_file, blocks)))
+        with ThreadPoolExecutor(LOADING_THREAD_COUNT, "history-file") as executor:
+            candidates = list(filter(None, executor.map(load_file, blocks)))
+        if candidates:
             self._adopt_candidates(candidates, after_span)
 
     def _build_blocks(self, blocks: Sequence[History], after_span: Callable[[], object]) -> None:
@@ -415,6 +417,7 @@ class HistoryLoader:
             )
         except (OSError, StorageError) as error:
             logger.warning("history file not saved", extra={"cause": str(error)})
+        release_free_memory()  # of the readings that the mapping has replaced
 
     def _is_save_due(self, block: History) -> bool:
         state, latest = self._states[block], block.latest_timestamp
