@@ -1,6 +1,7 @@
 """A loaded history equals one that is screened from the store at once, whatever came before."""
 
 import random
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import numpy as np
@@ -38,14 +39,14 @@ def generate_readings(generator, rows, detector_ids=DETECTOR_IDS, factor=1):
 
 
 class Site:
-    def __init__(self, store, target="flow", day_count=3, history_days=7):
+    def __init__(self, store, target="flow", day_count=3, history_days=7, is_started=True):
         self.store, self.generator = store, np.random.default_rng(0)
         self.parameters = create_parameters(
             interval_s=INTERVAL_S, history_days=history_days, target=target
         )
         self.row_count = day_count * DAY_ROWS
         store.write_block(generate_readings(self.generator, range(self.row_count)), False)
-        self.loader = self.start_loader()
+        self.loader = self.start_loader() if is_started else None
 
     def start_loader(self, partition=PARTITION, previous=None):
         keys = sorted(key for block in partition for key in block)
@@ -182,6 +183,43 @@ def test_live_reading_is_added_while_its_block_screens_a_correction(store):
     site.check_history()
 
 
+def test_correction_that_is_taken_back_during_its_screening_leaves_no_trace(store, monkeypatch):
+    site = Site(store)
+    block, original = site.loader.history.blocks[0], next(store.read_blocks(end=START + 3600))
+    add_old_blocks = block.add_old_blocks
+
+    def post_and_add(items):
+        monkeypatch.setattr(block, "add_old_blocks", add_old_blocks)
+        store.apply_operation(StoreReadings(time=START, block=original))
+        site.post_readings(range(site.row_count, site.row_count + 100))
+        with ThreadPoolExecutor(1) as executor:
+            executor.submit(site.loader.load_changes).result(timeout=60)
+        assert block.latest_timestamp == START + INTERVAL_S * (site.row_count - 1)
+        add_old_blocks(items)
+
+    monkeypatch.setattr(block, "add_old_blocks", post_and_add)
+    site.post_readings([9], "a")
+    site.follow_store()
+    site.check_history()
+
+
+def test_pending_post_does_not_outlast_a_later_one_of_its_newest_reading(store, monkeypatch):
+    site = Site(store)
+    block = site.loader.history.blocks[0]
+    add_old_blocks = block.add_old_blocks
+
+    def post_and_add(items):
+        site.post_readings([site.row_count - 1], "adg")
+        assert site.loader.load_recent_writes()
+        add_old_blocks(items)
+
+    monkeypatch.setattr(block, "add_old_blocks", post_and_add)
+    site.post_readings([9, site.row_count - 1], "adg")
+    site.loader.load_changes()
+    site.follow_store()
+    site.check_history()
+
+
 @pytest.mark.parametrize("suffix", [".data", ".index"])
 @pytest.mark.parametrize("damage", ["none", "flip", "truncate", "delete", "older"])
 def test_restart_rebuilds_only_a_block_with_a_damaged_file(store, built_ids, suffix, damage):
@@ -227,7 +265,13 @@ def test_large_site_is_built_by_child_processes(store, tmp_path, monkeypatch, bu
     monkeypatch.setattr(history_loader, "MIN_PARALLEL_READING_COUNT", 0)
     if not can_write:
         (tmp_path / HISTORY_DIRECTORY).write_bytes(b"")
-    Site(store).check_history()
+    site = Site(store, is_started=False)
+    history = SiteHistory(site.parameters, DETECTOR_IDS, LINKS, None, PARTITION)
+    site.loader = HistoryLoader(store, history)
+    site.loader.load_first_blocks()  # a wait would look like a hung worker
+    assert not any(block.is_loaded for block in history.blocks)
+    site.follow_store()
+    site.check_history()
     assert built_ids == ([] if can_write else list(PARTITION))
 
 

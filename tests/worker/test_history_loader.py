@@ -45,7 +45,7 @@ def test_recent_write_across_chunks_is_loaded_once_without_a_transaction(store, 
     assert (loader.history.latest_timestamp, loader.history.version) == (CHUNK_START, version)
 
 
-@pytest.mark.parametrize("posts", [[[-60, 0]], [[0, 120]]])
+@pytest.mark.parametrize("posts", [[[-130, 0]], [[0, 120]]])
 def test_old_or_future_writes_are_left_to_load_changes(store, loader, posts):
     for minutes in posts:
         post_minutes(store, *minutes)

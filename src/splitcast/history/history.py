@@ -54,7 +54,8 @@ class History:
         self.annotations: Sequence[Annotation] = ()
         self.needs_reload = False  # `exclusions` has changed since readings were added
         self.exclusions: frozenset[Period] = frozenset()  # whose readings are omitted
-        self.after_copy: Callable[[], object] = lambda: None  # a copy has replaced the readings
+        # Its owner's function to replace the readings by a mapping of a file, which frees memory.
+        self.save_readings: Callable[[], object] = lambda: None
         self._has_input = False
         self._columns = {detector_id: index for index, detector_id in enumerate(detector_ids)}
         self.aliases = aliases or {}
@@ -412,7 +413,7 @@ class History:
                     self._publish_changes()
             finally:
                 self._concurrent_writes = None
-        self.after_copy()
+        self.save_readings()
 
     def _split_days(self, block: ReadingBlock) -> Iterator[_Rows]:
         rows, values = self._align_block(block)

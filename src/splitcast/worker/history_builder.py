@@ -82,6 +82,7 @@ def run_builder_processes(
         with suppress(OSError):
             for index in range(count):
                 pids.append(_spawn_builder(state_directory, site_ids, blocks[index::count]))
+        yield
         while pids:
             time.sleep(POLL_PERIOD_S)
             pids = [pid for pid in pids if not os.waitpid(pid, os.WNOHANG)[0]]

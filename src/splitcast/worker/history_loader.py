@@ -17,7 +17,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import takewhile
 
@@ -35,7 +35,6 @@ from splitcast.storage.readings.chunks import CHUNK_INTERVALS, merge_blocks, sel
 from splitcast.storage.readings.operations import Operation
 from splitcast.storage.readings.records import ChunkDigests
 from splitcast.storage.readings.store import ReadingStore
-from splitcast.system.tuning import release_free_memory
 from splitcast.worker.history_builder import build_blocks, run_builder_processes
 from splitcast.worker.history_file import HistoryFile, delete_other_files
 from splitcast.worker.history_reader import (
@@ -47,7 +46,9 @@ from splitcast.worker.history_reader import (
 )
 from splitcast.worker.screening_file import ScreeningFile
 
-MAX_RECENT_AGE_S = 900  # screening resumes from a checkpoint at most a day before such a reading
+MAX_RECENT_AGE_S = 900  # screening usually resumes from a checkpoint just before such a reading
+# It resumes from the start of the day for a later one, which a post may need in a few blocks.
+MAX_LATE_AGE_S, MAX_LATE_BLOCK_COUNT = 2 * HOUR_S, 4
 MAX_RECENT_ROW_COUNT = 64
 RECENT_TIMEOUT_S = 0.25  # for a block that is being copied or saved
 MAX_PENDING_VALUE_COUNT = 32_000_000  # of old readings; the blocks with more are built again
@@ -63,6 +64,7 @@ logger = logging.getLogger(__name__)
 class _BlockState:
     file: HistoryFile
     is_outdated: bool = False  # it must be built again
+    pending: list[ReadingBlock] = field(default_factory=list)  # for a copy, oldest write first
     saved_timestamp: int | None = None  # its latest_timestamp at the last save
     save_time: float = -MIN_SAVE_PERIOD_S  # monotonic
 
@@ -72,6 +74,7 @@ class _Locks:
     """In the order in which they are taken. Loaders that share blocks share them too."""
 
     building: threading.RLock = field(default_factory=threading.RLock)
+    screening: threading.RLock = field(default_factory=threading.RLock)  # of pending readings
     changes: threading.RLock = field(default_factory=threading.RLock)
     recent: threading.RLock = field(default_factory=threading.RLock)
 
@@ -126,7 +129,7 @@ class HistoryLoader:
             if not (state := previous and previous._states.get(block)):
                 state = _BlockState(HistoryFile(self._state_directory, block, is_read_only))
                 block.is_loaded = False
-            self._states[block], block.after_copy = state, partial(self._save_block, block)
+            self._states[block], block.save_readings = state, partial(self._save_block, block)
         if previous is None:
             self._accept_restored_screening()
 
@@ -137,22 +140,29 @@ class HistoryLoader:
         """
         if not self._locks.recent.acquire(timeout=RECENT_TIMEOUT_S):
             return False
+        is_locked = self._locks.changes.acquire(blocking=False)
         try:
+            # Otherwise an older value may still replace one of these, so a pass must repeat them.
+            is_final = is_locked and not any(state.pending for state in self._states.values())
             written_version = self._store.written_version
             for version in range(self._recent_version + 1, written_version + 1):
                 self._recent_version = version
-                if not ((write := self._store.get_write(version)) and self._add_if_recent(write)):
-                    continue
-                self._applied_version = version
-                if self._locks.changes.acquire(blocking=False):
-                    self._loaded_version += self._loaded_version == version - 1
-                    self._locks.changes.release()
+                if (write := self._store.get_write(version)) and self._add_if_recent(write):
+                    self._applied_version = version
+                    if is_final and self._loaded_version == version - 1:
+                        self._loaded_version = version
             return written_version == self._applied_version
         finally:
+            if is_locked:
+                self._locks.changes.release()
             self._locks.recent.release()
 
     def load_changes(self) -> None:
-        """Merge new and corrected readings into the loaded blocks."""
+        """Merge new and corrected readings. A thread that screens old ones takes over others."""
+        self._read_new_versions()
+        self._screen_pending_readings(is_blocking=False)
+
+    def _read_new_versions(self) -> None:
         with self._locks.changes:
             version, end = self._store.get_version(), get_loadable_end()
             if version == self._loaded_version and not self.future_timestamp:
@@ -167,18 +177,15 @@ class HistoryLoader:
             self._find_future_timestamp()
 
     def load_first_blocks(self, after_span: Callable[[], object] = lambda: None) -> None:
-        """Load the blocks that need little time, and at least one. See `update_blocks`."""
+        """Load the blocks that need little time. `update_blocks` waits for the others."""
         with self._locks.building:
             self._load_files(self._list_unloaded_blocks(), after_span)
             blocks = [block for block in self.history.blocks if not block.is_loaded]
             if self._is_large(blocks):
                 self._build_steps = self._build_in_processes(blocks)
-                for _ in self._build_steps:
-                    if any(block.is_loaded for block in self.history.blocks):
-                        return
-                    after_span()
-                blocks = [block for block in blocks if not block.is_loaded][:1]
-            self._build_blocks(blocks, after_span)
+                next(self._build_steps, None)
+            else:
+                self._build_blocks(blocks, after_span)
 
     def update_blocks(self) -> None:
         """Load the remaining blocks, and build those again that are outdated. Posts do not wait.
@@ -223,8 +230,8 @@ class HistoryLoader:
         if blocks := [block for block in self.history.blocks if self._is_save_due(block)]:
             with self._locks.changes:
                 digests = read_settled_digests(self._store, self._find_times())
-                self.load_changes()
-                is_outdated = any(state.is_outdated for state in self._states.values())
+                self._read_new_versions()
+                is_outdated = any(x.is_outdated or x.pending for x in self._states.values())
                 if not is_outdated and self._store.get_rewrite_version() == self._rewrite_version:
                     self._digests = digests
             for block in blocks:
@@ -246,10 +253,11 @@ class HistoryLoader:
         timestamps = write.timestamps
         if timestamps.item(-1) >= get_loadable_end() or len(timestamps) > MAX_RECENT_ROW_COUNT:
             return False
-        is_complete = True
-        for block, part in self.history.split_readings(write):
+        parts, is_complete = list(self.history.split_readings(write)), True
+        max_age_s = MAX_RECENT_AGE_S if len(parts) > MAX_LATE_BLOCK_COUNT else MAX_LATE_AGE_S
+        for block, part in parts:
             if block.is_loaded:  # any other block will get it from the store
-                is_recent = timestamps.item(0) >= (block.latest_timestamp or 0) - MAX_RECENT_AGE_S
+                is_recent = timestamps.item(0) >= (block.latest_timestamp or 0) - max_age_s
                 is_complete &= is_recent and block.try_add_readings(part, RECENT_TIMEOUT_S)
         return is_complete
 
@@ -277,26 +285,38 @@ class HistoryLoader:
             yield from zip(blocks, span_parts, strict=True)
 
     def _apply_changes(self, parts: Iterable[tuple[History, ReadingBlock]]) -> None:
-        """Add the readings within a day of a block's newest one at once, and the others last."""
-        pending: defaultdict[History, list[ReadingBlock]] = defaultdict(list)
+        """Add the readings within a day of a block's newest one. The others become pending."""
         latest_timestamps: dict[History, int] = {}
-        value_count = 0
+        value_count = sum(_count_values(x) for y in self._states.values() for x in [*y.pending])
         for block, part in parts:
+            state = self._states[block]
+            # A pending reading may replace one that equals this part's.
+            deferred = part if any(_have_common_time(part, x) for x in [*state.pending]) else None
             changes, _ = block.compare_readings(part)
-            if not len(changes.timestamps):
-                continue
-            first, last = changes.timestamps.item(0), changes.timestamps.item(-1)
-            latest = latest_timestamps.setdefault(block, block.latest_timestamp or first)
-            if latest - DAY_S <= first and last <= latest + DAY_S:
-                block.add_readings(changes)
-            elif value_count < MAX_PENDING_VALUE_COUNT:
-                pending[block].append(changes)
-                value_count += sum(array.size for array in changes.values.values())
-            else:
-                self._states[block].is_outdated = True
-        for block, items in pending.items():
-            if not self._states[block].is_outdated:
-                block.add_old_blocks(items)
+            if len(changes.timestamps):
+                first, last = changes.timestamps.item(0), changes.timestamps.item(-1)
+                latest = latest_timestamps.setdefault(block, block.latest_timestamp or first)
+                if latest - DAY_S <= first and last <= latest + DAY_S:
+                    block.add_readings(changes)
+                else:
+                    deferred = deferred or changes
+            if deferred and not state.is_outdated:
+                value_count += _count_values(deferred)
+                state.is_outdated = value_count > MAX_PENDING_VALUE_COUNT
+                values = {quantity: array.copy() for quantity, array in deferred.values.items()}
+                state.pending.append(replace(deferred, values=values))  # not a view of all blocks
+
+    def _screen_pending_readings(self, is_blocking: bool) -> None:
+        """No lock that a new reading needs is held meanwhile."""
+        while any(state.pending for state in self._states.values()):
+            if not self._locks.screening.acquire(is_blocking):
+                return
+            try:
+                for block, state in self._states.items():
+                    if state.pending:
+                        _add_pending_readings(block, state)
+            finally:
+                self._locks.screening.release()
 
     def _compare_chunks(
         self, digests: dict[History, ChunkDigests], after_span: Callable[[], object]
@@ -337,10 +357,13 @@ class HistoryLoader:
                 else:
                     yield block, changes
 
+        self._read_new_versions()
+        self._screen_pending_readings(is_blocking=True)  # which may have been removed since
         with self._locks.changes:
             with self._locks.recent:
                 self._recent_version = max(self._recent_version, self._store.get_version())
             self._apply_changes(list_parts())
+        self._screen_pending_readings(is_blocking=True)
 
     def _load_files(self, blocks: Sequence[History], after_span: Callable[[], object]) -> None:
         def load_file(block: History) -> _Candidate | None:
@@ -397,6 +420,7 @@ class HistoryLoader:
                 history = by_block[block].history
                 history.add_readings(history.compare_readings(part)[0])
             for block, candidate in by_block.items():
+                self._states[block].pending = []
                 block.replace_state(candidate.history)
                 self._states[block].is_outdated = False
                 self._states[block].saved_timestamp = block.latest_timestamp
@@ -417,7 +441,6 @@ class HistoryLoader:
             )
         except (OSError, StorageError) as error:
             logger.warning("history file not saved", extra={"cause": str(error)})
-        release_free_memory()  # of the readings that the mapping has replaced
 
     def _is_save_due(self, block: History) -> bool:
         state, latest = self._states[block], block.latest_timestamp
@@ -465,6 +488,25 @@ class HistoryLoader:
     def _find_future_timestamp(self) -> None:
         newest = self._store.get_latest_timestamp() or 0
         self.future_timestamp = newest if newest >= self._loaded_end else None
+
+
+def _add_pending_readings(block: History, state: _BlockState) -> None:
+    """They stay in `state.pending` until the block has them."""
+    pending = state.pending
+    items = list(pending)
+    if not state.is_outdated:
+        # The condition is tested with the block locked. A new build of it replaces the list.
+        block.add_old_blocks(item for item in items if state.pending is pending)
+    del pending[: len(items)]
+
+
+def _have_common_time(first: ReadingBlock, second: ReadingBlock) -> bool:
+    times, others = first.timestamps, second.timestamps
+    return bool(len(times) and len(others) and times[0] <= others[-1] and others[0] <= times[-1])
+
+
+def _count_values(readings: ReadingBlock) -> int:
+    return sum(array.size for array in readings.values.values())
 
 
 def create_history_loader(

@@ -124,6 +124,7 @@ class ScreeningFile:
                 encoded_ids = msgpack.encode(block.detector_ids)
                 yield ENTRY_HEADER.pack(len(encoded_ids), CHECKSUM_SIZE + len(snapshot))
                 yield from (encoded_ids, self._compute_checksum(block, snapshot), snapshot)
+                block.save_readings()  # the export has made all of its pages resident
 
     def _verify_snapshot(
         self, block: History, site_ids: tuple[str, ...], content: bytes

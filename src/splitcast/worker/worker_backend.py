@@ -55,7 +55,9 @@ class WorkerBackend:
         self.switch_interval = SwitchInterval()
         screening_file = ScreeningFile(configuration.state_directory, readings)
         self.screening = ScreeningMonitor(configuration.directory, screening_file, self.get_history)
-        self._loading_thread = futures.ThreadPoolExecutor(1, "loading")
+        self._loading_thread = futures.ThreadPoolExecutor(
+            2, "loading"
+        )  # one may screen old readings
         self._recent_thread = futures.ThreadPoolExecutor(1, "recent")  # which waits for no load
         observer = PostReporter(channel, period_guard, self.get_history)
         self.reading_service = ReadingService(
