@@ -57,6 +57,7 @@ class _Table(NamedTuple):
 
 
 _JSON_DECODER = json.Decoder(_Body)
+_FIELD_QUANTITIES: tuple[Quantity, ...] = "flow", "speed", "occupancy"  # of _Reading, in its order
 
 
 def read_native(stream: IO[bytes], context: ReadContext, is_json: bool) -> SampleSet | None:
@@ -102,7 +103,7 @@ def _decode_json(content: bytes) -> _Table | None:
     times, detector_ids, *columns = zip(*map(structs.astuple, rows), strict=True)
     values: dict[Quantity, Sequence[float | None]] = {
         quantity: [None if cell is UNSET else cell for cell in cells] if count else cells
-        for quantity, cells in zip(("flow", "speed", "occupancy"), columns, strict=True)
+        for quantity, cells in zip(_FIELD_QUANTITIES, columns, strict=True)
         if (count := cells.count(UNSET)) < len(rows)
     }
     return _Table(0, list(map(str, times)), detector_ids, values)
