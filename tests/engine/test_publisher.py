@@ -179,7 +179,10 @@ def test_long_step_admits_only_the_origins_of_two_steps(long_step_period, max_la
     for lag_s in (-120, -60, max_lag_s, max_lag_s + 60):
         driver.deliver_live_embedding(FIRST, driver.step, origin - lag_s)
         message = driver.engine.neighbors[FIRST].live_message
-        results.append(publisher.is_usable(message, driver.step, driver.now.monotonic, origin))
+        results.append(
+            publisher.list_expiry_times([message], driver.step, origin)[0]
+            > driver.get_region_time()
+        )
     assert results == [False, True, True, False]
 
 

@@ -126,7 +126,7 @@ def test_commit_that_waits_for_a_cpu_is_no_slow_disk(tmp_path, monkeypatch):
         engine.recovery.is_complete = True
         monitor.observe_site()
         wait_times = MagicMock(side_effect=[1.0, 21.0])
-        monkeypatch.setattr("splitcast.worker.runtime.read_cpu_wait_s", wait_times)
+        monkeypatch.setattr(runtime._cpu_wait, "read_wait_s", wait_times)
         wait_until(lambda: runtime.run_step() or engine.checkpoint.step)
         monkeypatch.setattr(time, "monotonic", partial(float, time.monotonic() + 50))
         monkeypatch.setattr(checkpoints, "get_commit_time_s", lambda: 21)

@@ -11,12 +11,16 @@ from pathlib import Path
 
 import tomli_w
 
+from splitcast.region.manifest_file import read_manifest
+from verification.client import SiteClient
 from verification.clock import get_time
 from verification.harness.commands import SPLITCAST, run_command
 from verification.harness.deployment import Deployment, select_disk_sites, select_sites
 from verification.harness.disk_scenarios import start_without_neighbors
 from verification.record import Restriction, append_events
 from verification.region import Site
+
+REMOVED_LINK_COUNT = 3
 
 
 def select_operator_sites(deployment: Deployment) -> list[Site]:
@@ -109,6 +113,41 @@ def change_edges(change_edge, deployment: Deployment, duration_s: float) -> None
         for edge in edges:
             stack.enter_context(change_edge(deployment, *edge))
         time.sleep(duration_s)
+
+
+def change_layouts(deployment: Deployment, duration_s: float) -> None:
+    """Regroup some sites' detectors by removing links. Their neighbors follow after duration_s."""
+    sites = select_operator_sites(deployment)
+    neighbor_ids = {key for site in sites for key in site.neighbors}
+    neighbors = [x for x in deployment.region.sites if x.site_id in neighbor_ids and x not in sites]
+    manifest = Path(sites[0].directory).parents[1] / "region.toml"
+    links = read_manifest(manifest).links
+
+    def count_disconnections(site: Site) -> int:
+        return deployment.processes.get_log_path(site).read_text().count("neighbor disconnected")
+
+    def count_mismatched_slots(site: Site) -> int:
+        with SiteClient(site) as client:
+            status = client.send_request("/v1/status")[1]
+        return sum(item["mismatched_slots"] for item in status["neighbors"].values())
+
+    previous_counts = list(map(count_disconnections, sites))
+    with deployment.record_fault("reconfiguration", sites + neighbors):
+        for site in sites:
+            own = [x for x in links if {x.from_detector, x.to_detector} <= set(site.detectors)]
+            for link in own[:REMOVED_LINK_COUNT]:
+                ends = link.from_detector, link.to_detector
+                run_command(*SPLITCAST, "region", "unlink", manifest, *ends)
+        for site in sites:
+            run_command(*SPLITCAST, "site", "join", site.directory, manifest, "--yes")
+        time.sleep(duration_s)
+        problem = not any(map(count_mismatched_slots, neighbors)) and "no slot has changed"
+        deployment.add_result("record", "the layouts differ for a while", sites[0], problem)
+        for site in neighbors:
+            run_command(*SPLITCAST, "site", "join", site.directory, manifest, "--yes")
+    for site, previous_count in zip(sites, previous_counts, strict=True):
+        problem = count_disconnections(site) > previous_count and "a connection has closed"
+        deployment.add_result("target", "a change of layout closes no connection", site, problem)
 
 
 def restore_backup(site: Site, backup: Path) -> None:

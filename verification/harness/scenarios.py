@@ -17,6 +17,7 @@ from verification.harness.deployment import Deployment, select_sites
 from verification.harness.operator_scenarios import (
     block_neighbor,
     change_edges,
+    change_layouts,
     remove_edge,
     restore_backups,
     use_strict_fallback,
@@ -147,6 +148,16 @@ def partition_sites(
         time.sleep(duration_s)
 
 
+def lose_embeddings(deployment: Deployment, duration_s: float) -> None:
+    """Cut the hub off until its connections end, over the start of an interval.
+
+    The embeddings of the new origin are lost with them, and must not be renewed afterward.
+    """
+    interval_s = deployment.region.interval_s
+    time.sleep(-(time.time() + duration_s / 2) % interval_s)
+    partition_sites(select_hub, deployment, duration_s)
+
+
 def degrade_network(deployment: Deployment, duration_s: float) -> None:
     with deployment.network.delay_packets(round_trip_s=0.1, loss_fraction=0.01):
         run_without_fault(deployment, duration_s)
@@ -191,12 +202,14 @@ SCENARIOS = {
     "one-way-hub": Scenario(
         partial(partition_sites, select_from_hub, one_way=True), 30, needs_root=True
     ),
+    "lose-embeddings": Scenario(lose_embeddings, 14, needs_root=True),
     "slow-network": Scenario(degrade_network, 60, needs_root=True),
     "delay-spikes": Scenario(inject_delay_spikes, 2.5, needs_root=True),
     "empty-disk": Scenario(disk_scenarios.erase_disks, 10, needs_root=True),
     "strict-fallback": Scenario(use_strict_fallback, 8),
     "block-neighbor": Scenario(partial(change_edges, block_neighbor), 8),
     "remove-edge": Scenario(partial(change_edges, remove_edge), 8),
+    "change-layout": Scenario(change_layouts, 8),
     "restore": Scenario(partial(restore_backups, keeps_directory=True), 10, needs_root=True),
     "restore-new-disk": Scenario(
         partial(restore_backups, keeps_directory=False), 10, needs_root=True

@@ -30,11 +30,13 @@ LONG_HEADER_FLAG, TERMS_FLAG = 64, 128
 class RecordParser:
     """Accepts one Hello, then frames, each ending within its TLS record.
 
-    A renewal must name the last live embedding that this connection has carried.
+    A renewal must name the last live embedding that this connection has carried, and the slots
+    must not have changed since.
     """
 
     def __init__(self) -> None:
         self._slot_count = 0
+        self._slot_digests = b""
         self._embedding_id: int | None = None
         self.false_renewal: str | None = None  # in the last record
 
@@ -64,7 +66,10 @@ class RecordParser:
             raise StreamError(f"frame has version {version} and flags {flags:#x}")
         row_size = 6 * self._slot_count + 4  # int8 values, two flags and a bfloat16 scale
         offset += 2 + (LONG_HEADER_SIZE if flags & LONG_HEADER_FLAG else SHORT_HEADER_SIZE)
-        offset += bool(flags & TERMS_FLAG) * (TERMS_SIZE + 4 * self._slot_count)
+        if flags & TERMS_FLAG:
+            start, offset = offset + TERMS_SIZE, offset + TERMS_SIZE + 4 * self._slot_count
+            if plaintext[start:offset] != self._slot_digests:
+                self._slot_digests, self._embedding_id = plaintext[start:offset], None
         if flags & 7 and offset + RENEWAL.size <= len(plaintext):
             _, embedding_id = RENEWAL.unpack_from(plaintext, offset)
             if row_count:

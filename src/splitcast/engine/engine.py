@@ -320,19 +320,14 @@ class Engine:
         """Return, per neighbor, the embedding that a forecast of `step` may use."""
         if self.shedder.is_forecast_late:
             return [None] * len(self.neighbors)
-        publisher, slot = self.publisher, self._last_slot
-        deadline, origin = publisher.get_renewal_deadline(now), publisher.get_origin(now.wall)
-        is_late, messages = self.shedder.is_shedding(), []
-        for neighbor in self.neighbors.values():
-            message = neighbor.live_message
-            is_fresh = (
-                message is not None
-                and publisher.is_usable(message, step, deadline, origin)
-                and not self.exchange.receiver.has_wall_clock_skew(neighbor)
-            )
-            is_admitted = neighbor.admission.record_freshness(slot, is_fresh, is_late)
-            messages.append(message if is_admitted else None)
-        return messages
+        publisher, slot, neighbors = self.publisher, self._last_slot, self.neighbors.values()
+        messages = [None if item.has_wall_clock_skew else item.live_message for item in neighbors]
+        expiry_times = publisher.list_expiry_times(messages, step, publisher.get_origin(now.wall))
+        deadline, is_late = publisher.get_renewal_deadline(now), self.shedder.is_shedding()
+        return [
+            message if item.admission.record_freshness(slot, time > deadline, is_late) else None
+            for item, message, time in zip(neighbors, messages, expiry_times, strict=True)
+        ]
 
     def _resume_saved_step(self, now: Instant) -> None:
         """Serve the saved step if its slot is still current, so no later one can exist (P5)."""

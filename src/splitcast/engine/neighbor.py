@@ -27,6 +27,7 @@ class Neighbor:
         self.frame: Frame | None = None  # the newest accepted frame
         self.arrival = -math.inf  # its monotonic arrival time
         self.wall_clock_skew_s = 0.0
+        self.has_wall_clock_skew = False  # it is too large for the two sites to use each other
         self.clock_monitor: ClockMonitor | None = None
         self.is_clock_ignored = False
         self.has_duplicate = False  # two processes use its identity

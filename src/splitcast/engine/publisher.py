@@ -6,7 +6,9 @@ steps go on.
 """
 
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -67,6 +69,8 @@ class PreparedForecast:
 
 
 class ForecastPublisher:
+    """Holds the served step's weights and inputs, and the forecast that they give at present."""
+
     def __init__(
         self,
         manifest: Manifest,
@@ -144,12 +148,24 @@ class ForecastPublisher:
                 )
                 self.replay_origins.replace_origin(item, frame.origin_removal_count)
 
-    def is_usable(self, message: Message, step: int, monotonic: float, origin: int) -> bool:
-        return (
-            abs(step - message.step) <= MAX_STALENESS
-            and self._clock.get_time(monotonic) < self._get_expiry_region_time(message)
-            and -self._parameters.interval_s <= origin - message.origin <= self._max_origin_lag_s
-        )
+    def list_expiry_times(
+        self, messages: Iterable[Message | None], step: int, origin: int
+    ) -> list[float]:
+        """Return the region time until which a forecast of `step` and `origin` may use each one.
+
+        An input expires by the local region clock or by its sender's, whichever is first.
+        """
+        period_s, offset = self._clock.step_period_s, self._clock.offset
+        oldest, newest = origin - self._max_origin_lag_s, origin + self._parameters.interval_s
+        lifetime = MAX_STALENESS + 1 - EXPIRY_MARGIN
+        return [
+            min((item.step + lifetime) * period_s, item.expiry_time + offset)
+            if item
+            and -MAX_STALENESS <= step - item.step <= MAX_STALENESS
+            and oldest <= item.origin <= newest
+            else -math.inf
+            for item in messages
+        ]
 
     def prepare_publication(
         self, step: int, forecaster: Forecaster, live_messages: list[Message | None], now: Instant
@@ -207,8 +223,8 @@ class ForecastPublisher:
         return self.get_expiry_time() - RENEWAL_LEAD * self._clock.step_period_s + ROUNDING_S
 
     def get_renewal_deadline(self, now: Instant) -> float:
-        """Return the time for `is_usable` that also rejects inputs about to expire."""
-        return now.monotonic + RENEWAL_LEAD * self._clock.step_period_s
+        """Return the region time before which an input must not expire, to be admitted now."""
+        return self._clock.get_time(now.monotonic) + RENEWAL_LEAD * self._clock.step_period_s
 
     def get_fallback_forecast(self, publication: PreparedForecast | None = None) -> Forecast:
         """Return the forecast of `publication`, by default the current one, without neighbors."""
@@ -225,12 +241,6 @@ class ForecastPublisher:
             cached = self._fallback = publication, fallback
         return cached[1]
 
-    def _get_expiry_region_time(self, message: Message) -> float:
-        """An input expires by the local region clock or by its sender's, whichever is first."""
-        expiry_step = message.step + MAX_STALENESS + 1 - EXPIRY_MARGIN
-        clock = self._clock
-        return min(expiry_step * clock.step_period_s, clock.get_time(message.expiry_time))
-
     def _build_publication(self, snapshot: Snapshot, now: Instant) -> PreparedForecast:
         # Read before the readings: a concurrent write then invalidates this result.
         history_version = self._history.version
@@ -238,19 +248,20 @@ class ForecastPublisher:
         encoding = self._encode_readings(snapshot, origin, history_version)
         origin, history_version = encoding.origin, history_version if encoding.is_complete else -1
 
-        neighbor_ids = self._site.neighbors
-        messages = {
-            neighbor_id: message
-            for neighbor_id, message in zip(neighbor_ids, snapshot.live_messages, strict=True)
-            if message is not None and self.is_usable(message, snapshot.step, now.monotonic, origin)
+        messages, region_time = snapshot.live_messages, self._clock.get_time(now.monotonic)
+        expiry_times = self.list_expiry_times(messages, snapshot.step, origin)
+        if min(expiry_times, default=math.inf) <= region_time:
+            messages = [
+                message if time > region_time and not self.is_strict else None
+                for message, time in zip(messages, expiry_times, strict=True)
+            ]
+            expiry_times = list(compress(expiry_times, messages))
+        neighbor_steps = {
+            name: message.step
+            for name, message in zip(self._site.neighbors, messages, strict=True)
+            if message
         }
-        if self.is_strict and len(messages) < len(neighbor_ids):
-            messages = {}
-        neighbor_steps = {neighbor_id: message.step for neighbor_id, message in messages.items()}
-        payloads = [
-            message.payload if message and name in neighbor_steps else None
-            for name, message in zip(neighbor_ids, snapshot.live_messages, strict=True)
-        ]
+        payloads = [message.payload if message else None for message in messages]
         inputs = ModelInputs(snapshot.forecaster, encoding, payloads)
         prediction = self._predict(inputs)
         forecast = self._create_forecast(
@@ -261,7 +272,6 @@ class ForecastPublisher:
             encoding.typical,
             prediction,
         )
-        expiry_times = map(self._get_expiry_region_time, messages.values())
         expiry_region_time = min(expiry_times, default=math.inf)
         return PreparedForecast(
             snapshot, inputs, prediction, forecast, history_version, expiry_region_time

@@ -52,6 +52,7 @@ class FrameReceiver:
         drop_counts: Counter[str],
     ) -> None:
         self._parameters = parameters
+        self._max_skew_s = math.inf if parameters.replay else parameters.interval_s
         self._neighbors = neighbors
         self._clock = clock
         self._recovery = recovery
@@ -61,50 +62,20 @@ class FrameReceiver:
 
     def receive_frame(self, neighbor_id: str, frame: Frame, arrival: Instant) -> bool:
         neighbor = self._neighbors[neighbor_id]
-        own_time = self._clock.get_time(arrival.monotonic)
-        # If MAX_JUMP_S counted from own_time, repeated jumps would take the region out of the
-        # range that a restarted site accepts.
-        # The sender's wall clock limits the range too, unless recovery depends on its frame (P5).
-        wall = min(arrival.wall, frame.wall) if self._recovery.is_complete else arrival.wall
-        region_age_s = max(wall - self._parameters.created_at, 0.0)
-        justified_time = max(region_age_s, frame.justified_time)
-        time_limit = max(justified_time + MAX_JUMP_S, own_time + MAX_UNCONFIRMED_JUMP_S)
-        is_answer = not self._recovery.is_complete and self._adopt_previous_step(
-            frame, arrival.monotonic, time_limit
-        )
-        if not 0 <= frame.region_time <= time_limit:
-            neighbor.is_clock_ignored = True
-            self._drop_counts["frame_time_out_of_range"] += 1
+        if not self._follow_clock(neighbor_id, neighbor, frame, arrival):
             return False
-        monitor = neighbor.accept_frame(frame, arrival)
-        if monitor is None:
-            self._drop_counts["frame_replayed"] += 1
-            return False
-
-        sender_step = int(frame.region_time / self._clock.step_period_s)
-        lead_s = frame.region_time - max(own_time, region_age_s)
-        if monitor.is_confirmed or lead_s <= MAX_UNCONFIRMED_RECORD_S:
-            clock_offset = frame.region_time - arrival.monotonic
-            neighbor.clock_offset = max(neighbor.clock_offset, clock_offset)
-            if frame.region_time >= frame.justified_time > self._recovery.justified_time:
-                self._recovery.justified_time = frame.justified_time
-        is_small_jump = frame.region_time <= own_time + MAX_UNCONFIRMED_JUMP_S
-        if is_small_jump or monitor.is_confirmed or self._is_corroborated(neighbor):
-            neighbor.is_clock_ignored = not self._is_trusted(monitor, arrival.monotonic)
-            if not neighbor.is_clock_ignored:
-                self._clock.advance_to(frame.region_time, arrival.monotonic)
-                if is_answer:
-                    self._recovery.record_answer(neighbor_id, frame.serving)
-
         if frame.terms is not neighbor.terms:
             neighbor.set_terms(frame.terms)
+        neighbor.has_wall_clock_skew = abs(neighbor.wall_clock_skew_s) > self._max_skew_s
+        is_compatible = not (neighbor.has_other_layout or neighbor.has_wall_clock_skew)
         clock_step = self._clock.get_step(arrival.monotonic)
+        sender_step = int(frame.region_time / self._clock.step_period_s)
         max_lead = 1 if neighbor.is_clock_ignored else MAX_STALENESS
         newest_step = min(sender_step + 1, clock_step + max_lead)
-        is_compatible = not (neighbor.has_other_layout or self.has_wall_clock_skew(neighbor))
         for message in frame.messages:
-            row_size = GRADIENT_ROW_SIZE if message.kind is GRADIENT else ROW_SIZE
-            if message.kind is RENEWAL:  # the decoder has replaced every renewal that it could
+            kind = message.kind
+            row_size = GRADIENT_ROW_SIZE if kind is GRADIENT else ROW_SIZE
+            if kind is RENEWAL:  # the decoder has replaced every renewal that it could
                 neighbor.lacks_embedding, neighbor.live_message = True, None
                 self._drop_counts["renewal_unknown"] += 1
             elif message.origin > MAX_ORIGIN or not has_valid_scales(message.payload, row_size):
@@ -112,17 +83,64 @@ class FrameReceiver:
             elif message.step > newest_step:
                 self._drop_counts["future_step"] += 1
             else:
-                if is_compatible:
-                    self._buffer_message(neighbor_id, frame, message, clock_step, arrival)
+                if is_compatible and kind is GRADIENT:
+                    self._stash.accept_gradient(neighbor_id, message)
+                elif is_compatible:
+                    self._buffer_embedding(neighbor_id, frame, message, clock_step, arrival)
                 if message.step > neighbor.record.saved_step:
                     neighbor.record = PeerRecord(
                         neighbor.epoch, frame.incarnation, message.step, int(frame.wall)
                     )
         return True
 
-    def has_wall_clock_skew(self, neighbor: Neighbor) -> bool:
-        skew_s = abs(neighbor.wall_clock_skew_s)
-        return skew_s > self._parameters.interval_s and not self._parameters.replay
+    def _follow_clock(
+        self, neighbor_id: str, neighbor: Neighbor, frame: Frame, arrival: Instant
+    ) -> bool:
+        """Record the header of `frame`, and return whether the frame is accepted."""
+        recovery, region_time, monotonic = self._recovery, frame.region_time, arrival.monotonic
+        own_time = monotonic + self._clock.offset
+        is_small_jump = region_time <= own_time + MAX_UNCONFIRMED_JUMP_S
+        is_answer = not recovery.is_complete and self._adopt_previous_step(
+            frame, monotonic, self._get_time_limit(frame, arrival, own_time)
+        )
+        if region_time < 0 or not (
+            is_small_jump or region_time <= self._get_time_limit(frame, arrival, own_time)
+        ):
+            neighbor.is_clock_ignored = True
+            self._drop_counts["frame_time_out_of_range"] += 1
+            return False
+        if (monitor := neighbor.accept_frame(frame, arrival)) is None:
+            self._drop_counts["frame_replayed"] += 1
+            return False
+
+        if monitor.is_confirmed or region_time <= MAX_UNCONFIRMED_RECORD_S + max(
+            own_time, self._get_region_age(frame, arrival)
+        ):
+            if region_time - monotonic > neighbor.clock_offset:
+                neighbor.clock_offset = region_time - monotonic
+            if region_time >= frame.justified_time > recovery.justified_time:
+                recovery.justified_time = frame.justified_time
+        if is_small_jump or monitor.is_confirmed or self._is_corroborated(neighbor):
+            neighbor.is_clock_ignored = not self._is_trusted(monitor, monotonic)
+            if region_time > own_time and not neighbor.is_clock_ignored:
+                self._clock.advance_to(region_time, monotonic)
+            if is_answer and not neighbor.is_clock_ignored:
+                recovery.record_answer(neighbor_id, frame.serving)
+        return True
+
+    def _get_region_age(self, frame: Frame, arrival: Instant) -> float:
+        """The sender's wall clock limits it too, unless recovery depends on its frame (P5)."""
+        wall = min(arrival.wall, frame.wall) if self._recovery.is_complete else arrival.wall
+        return max(wall - self._parameters.created_at, 0.0)
+
+    def _get_time_limit(self, frame: Frame, arrival: Instant, own_time: float) -> float:
+        """Return the highest region time that `frame` may state.
+
+        If MAX_JUMP_S counted from `own_time`, repeated jumps would take the region out of the range
+        that a restarted site accepts.
+        """
+        justified_time = max(self._get_region_age(frame, arrival), frame.justified_time)
+        return max(justified_time + MAX_JUMP_S, own_time + MAX_UNCONFIRMED_JUMP_S)
 
     def _compute_expiry_time(self, frame: Frame, step: int, arrival: float) -> float:
         """Return the monotonic time before which `step` cannot be stale by the sender's clock (P4).
@@ -170,13 +188,10 @@ class FrameReceiver:
         self._recovery.adopt_step(frame.receiver_step, monotonic)
         return frame.receiver_incarnation == self._stash.incarnation
 
-    def _buffer_message(
+    def _buffer_embedding(
         self, neighbor_id: str, frame: Frame, message: Message, clock_step: int, arrival: Instant
     ) -> None:
         neighbor = self._neighbors[neighbor_id]
-        if message.kind is GRADIENT:
-            self._stash.accept_gradient(neighbor_id, message)
-            return
         if neighbor.slot_mask:
             message = replace(message, payload=mask_slots(message.payload, neighbor.slot_mask))
         if message.kind is LIVE:

@@ -17,10 +17,13 @@ def build_status(engine: Engine, now: Instant) -> SiteStatus:
     clock_step = engine.clock.get_step(now.monotonic)
     origin = engine.publisher.get_origin(now.wall)
     neighbors, edges = {}, engine.exchange.outbox.edges
-    for neighbor_id, neighbor in engine.neighbors.items():
+    messages = [neighbor.live_message for neighbor in engine.neighbors.values()]
+    expiry_times = engine.publisher.list_expiry_times(messages, checkpoint.step, origin)
+    region_time = engine.clock.get_time(now.monotonic)
+    for (neighbor_id, neighbor), time in zip(engine.neighbors.items(), expiry_times, strict=True):
         message, terms = neighbor.live_message, neighbor.terms
         neighbors[neighbor_id] = NeighborStatus(
-            state=_classify_neighbor(engine, neighbor, now.monotonic, origin),
+            state=_classify_neighbor(neighbor, is_usable=time > region_time),
             step=message.step if message else None,
             staleness=clock_step - message.step if message else None,
             wall_clock_skew_s=round(neighbor.wall_clock_skew_s, 1) if neighbor.frame else None,
@@ -57,17 +60,14 @@ def build_status(engine: Engine, now: Instant) -> SiteStatus:
     return status
 
 
-def _classify_neighbor(
-    engine: Engine, neighbor: Neighbor, monotonic: float, origin: int
-) -> NeighborState:
-    message = neighbor.live_message
-    if engine.exchange.receiver.has_wall_clock_skew(neighbor):
+def _classify_neighbor(neighbor: Neighbor, is_usable: bool) -> NeighborState:
+    if neighbor.has_wall_clock_skew:
         return "wall_clock_skew"
     if neighbor.has_duplicate or (neighbor.frame and neighbor.frame.has_duplicate):
         return "duplicate_identity"
     if neighbor.has_other_layout:
         return "layout_mismatch"
-    if message and engine.publisher.is_usable(message, engine.checkpoint.step, monotonic, origin):
+    if is_usable:
         return "flapping" if neighbor.admission.is_flapping else "fresh"
     if neighbor.is_clock_ignored:
         return "clock_ignored"

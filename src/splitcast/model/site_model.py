@@ -46,6 +46,7 @@ class SiteModel:
     _origin = 0
     _forecaster: Forecaster | None = None
     _observed: Prediction | None = None
+    _prepared_edges: tuple[Manifest, dict[str, EdgeSlots]] | None = None
     _loss = 0.0
     _schedule = BlockSchedule(1, 1)
 
@@ -73,6 +74,14 @@ class SiteModel:
         if is_comparable:
             model._batches.adopt_batches(self._batches)
         return model
+
+    def prepare_edges(self, manifest: Manifest) -> dict[str, EdgeSlots]:
+        """Return the slots. Another thread may call it, so that `reconfigure` finds them ready."""
+        published, prepared = get_published_manifest(manifest), self._prepared_edges
+        if prepared is None or prepared[0] != published:
+            edges = compute_edge_slots(published, self._site_id, self._config.group_size)
+            prepared = self._prepared_edges = published, edges
+        return prepared[1]
 
     def get_slot_digests(self, neighbor_id: str) -> tuple[tuple[int, ...], tuple[int, ...]]:
         """Return the digests of the groups in the sent slots, and in the received ones."""
@@ -173,12 +182,8 @@ class SiteModel:
         self._config: ModelConfig = config
         self._parameters = manifest.parameters
         seed = xxhash.xxh3_64_intdigest(f"{manifest.parameters.seed}:{site_id}".encode())
-        self._published: Manifest = get_published_manifest(manifest)
-        self._edges: dict[str, EdgeSlots] = (
-            previous._edges
-            if previous and previous._published == self._published
-            else compute_edge_slots(self._published, site_id, config.group_size)
-        )
+        self._prepared_edges = previous._prepared_edges if previous else None
+        self._edges: dict[str, EdgeSlots] = self.prepare_edges(manifest)
         reusable_blocks = previous._network.blocks if previous else []
         partition = partition or (manifest.sites[site_id].detectors,)
         layout = SiteLayout(manifest, site_id, partition, self._edges)

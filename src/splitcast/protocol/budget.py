@@ -38,7 +38,8 @@ class TokenBucket:
             refill = (monotonic - self._refilled_at) * self.refill_rate
             self._tokens += refill
             self._refilled_at = monotonic
-        self._tokens = min(self._tokens, self.burst)
+        if self._tokens > self.burst:
+            self._tokens = self.burst
         return self._tokens
 
     def get_step_allowance(self, monotonic: float, step_period_s: float) -> float:

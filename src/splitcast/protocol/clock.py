@@ -31,6 +31,8 @@ ROUNDING_S = 1e-5  # added to a deadline, so that the step has changed at it
 
 
 class RegionClock:
+    """The region time, as an offset from the local monotonic clock that only grows."""
+
     def __init__(self, step_period_s: float, region_time: float, monotonic: float) -> None:
         self.step_period_s = step_period_s
         self.offset = region_time - monotonic
@@ -106,7 +108,7 @@ class ClockMonitor:
         self._jump_limit = _GainLimit(leak_rate=0.1, limit_s=5.0, frame_count=10)
 
     def observe_frame(self, frame: Frame, arrival: float) -> None:
-        elapsed_s = max(arrival - self._arrival, 0.0)
+        elapsed_s = arrival - self._arrival if arrival > self._arrival else 0.0
         self._arrival += elapsed_s
         # Network delay only lowers the skew, so its running maximum measures the rate.
         max_skew = max(self._max_skew - SKEW_DECAY_RATE * elapsed_s, frame.monotonic - arrival)

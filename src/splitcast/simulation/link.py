@@ -10,6 +10,7 @@ from functools import partial
 from typing import Protocol
 
 from splitcast.protocol.budget import SEGMENT_OVERHEAD, TLS_RECORD_OVERHEAD
+from splitcast.schema.instant import Instant
 from splitcast.simulation.network import SimulatedNetwork
 from splitcast.transport.link import LinkStatistics
 from splitcast.transport.states import SocketMode
@@ -123,9 +124,11 @@ class SimulatedLink:
             self._timeout_s,
             time - self._send_time,
             time - self._segment_time,
-            self._network.hosts[self._endpoint.site_id].read_clocks(self.arrival_time),
             SEGMENT_OVERHEAD,
         )
+
+    def get_arrival(self) -> Instant:
+        return self._network.hosts[self._endpoint.site_id].read_clocks(self.arrival_time)
 
     def close(self) -> None:
         if not self._error:

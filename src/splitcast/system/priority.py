@@ -6,6 +6,7 @@ apply. journal/server-process.md has the measurements.
 """
 
 import ctypes
+import io
 import os
 import random
 import signal
@@ -75,11 +76,23 @@ def prioritize_step_thread() -> None:
         _set_scheduling(0, os.SCHED_BATCH, 0, os.nice(0), STEP_SLICE_NS)
 
 
-def read_cpu_wait_s() -> float:
-    """Return how long the calling thread has waited for a CPU, or 0 if the kernel does not tell."""
-    with suppress(OSError), open("/proc/thread-self/schedstat", "rb", buffering=0) as file:
-        return int(file.read(100).split()[1]) / 1e9
-    return 0.0
+class CpuWaitClock:
+    """How long one thread has waited for a CPU. It keeps its file open."""
+
+    def __init__(self) -> None:
+        self._file: io.FileIO | None = None
+
+    def read_wait_s(self) -> float:
+        """Return the time of the thread that called first, or 0 if the kernel does not tell."""
+        try:
+            self._file = self._file or io.FileIO("/proc/thread-self/schedstat")
+            return int(os.pread(self._file.fileno(), 100, 0).split()[1]) / 1e9
+        except OSError:
+            return 0.0
+
+    def __del__(self) -> None:
+        if self._file:
+            self._file.close()
 
 
 def end_with_parent(parent_pid: int) -> None:

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from splitcast.protocol.codec import FrameDecoder, FrameEncoder
 from splitcast.protocol.messages import Hello, ProtocolError
+from splitcast.schema.instant import Instant
 from splitcast.schema.status import ConnectionState
 from splitcast.transport.link import Link, LinkStatistics
 from splitcast.transport.states import SOCKET_MODES, TRANSITIONS, Event, State
@@ -23,9 +24,12 @@ class Connection:
     state: State
     creation_time: float
     is_inbound: bool
-    deadline: float = math.inf
+    deadline: float = math.inf  # of an attempt
     admission_time: float = 0.0  # the earliest time at which it leaves the queue
     statistics: LinkStatistics = field(default_factory=LinkStatistics)
+    arrival: Instant = field(default_factory=lambda: Instant(0.0, 0.0))  # of its newest frame
+    progress_time: float = 0.0  # when it opened, or was last read with a frame that was accepted
+    has_new_frame: bool = False  # which `statistics` does not include
     measured_bytes: int = 0
     charged_bytes: int = 0  # to the site's budget: `measured_bytes`, and estimates of new frames
     prepaid_bytes: int = 0  # to the handshakes' share of the budget
@@ -70,7 +74,7 @@ class Edge:
         """
         if not self.connection or incarnation in (self.incarnation, self._replaced_incarnation):
             return
-        arrival, max_gap_s = self.connection.statistics.arrival.monotonic, 1.5 * frame_period_s
+        arrival, max_gap_s = self.connection.arrival.monotonic, 1.5 * frame_period_s
         silence_s = monotonic - max(arrival, self.send_time)
         if silence_s > max_gap_s or incarnation == self.duplicate_incarnation:
             return

@@ -13,6 +13,7 @@ retransmits ever more rarely, so it frees the window by itself.
 
 import math
 from collections.abc import Iterable
+from functools import lru_cache
 
 from splitcast.protocol.budget import RETRANSMISSION_COUNT, TokenBucket
 from splitcast.transport.edge import Connection
@@ -25,9 +26,9 @@ DELAYED_ACKNOWLEDGMENT_S = 0.04  # Linux
 SACK_BYTES = 12  # in the acknowledgment of a duplicate
 
 
-def count_retransmissions(statistics: LinkStatistics, idle_s: float = 0.0) -> int:
+def count_retransmissions(timeout_s: float, idle_s: float) -> int:
     """Return how often data that was sent `idle_s` ago may be repeated within LOOKAHEAD_S."""
-    timeout_s = max(statistics.retransmission_timeout_s, MIN_RETRANSMISSION_TIMEOUT_S)
+    timeout_s = max(timeout_s, MIN_RETRANSMISSION_TIMEOUT_S)
     due_s = max(timeout_s - idle_s, 0.0)
     count = int(timeout_s < LOOKAHEAD_S / 2)  # the tail loss probe precedes the first timeout
     while due_s <= LOOKAHEAD_S:
@@ -40,13 +41,18 @@ def count_retransmissions(statistics: LinkStatistics, idle_s: float = 0.0) -> in
 def estimate_retransmitted_bytes(statistics: LinkStatistics) -> int:
     if not statistics.unacknowledged_bytes:
         return 0
-    count = count_retransmissions(statistics, statistics.send_idle_s)
+    count = count_retransmissions(statistics.retransmission_timeout_s, statistics.send_idle_s)
     return count * (statistics.unacknowledged_bytes + statistics.segment_overhead)
 
 
 def get_window_share(statistics: LinkStatistics) -> float:
     """Return the window that a new byte takes. A long round trip leaves time for fewer copies."""
-    return max(count_retransmissions(statistics), 1) / RETRANSMISSION_COUNT
+    return _compute_window_share(statistics.retransmission_timeout_s)
+
+
+@lru_cache(maxsize=1024)  # the kernel's timeouts are whole ticks
+def _compute_window_share(timeout_s: float) -> float:
+    return max(count_retransmissions(timeout_s, 0.0), 1) / RETRANSMISSION_COUNT
 
 
 def is_overdue(statistics: LinkStatistics, frame_period_s: float) -> bool:
@@ -54,10 +60,8 @@ def is_overdue(statistics: LinkStatistics, frame_period_s: float) -> bool:
     return statistics.silence_s > frame_period_s + timeout_s
 
 
-def estimate_backlog_bytes(statistics: LinkStatistics, frame_period_s: float) -> int:
+def estimate_backlog_bytes(statistics: LinkStatistics) -> int:
     """Return the acknowledgments for an overdue frame, which was sent at most `silence_s` ago."""
-    if not is_overdue(statistics, frame_period_s):
-        return 0
     timeout_s = statistics.round_trip_s + MIN_RETRANSMISSION_TIMEOUT_S
     copy_count = 2 + math.floor(math.log2((statistics.silence_s + LOOKAHEAD_S) / timeout_s))
     return copy_count * (statistics.segment_overhead + SACK_BYTES)
@@ -70,30 +74,29 @@ def update_window(
     frame_period_s: float,
 ) -> float:
     """Return the window, after filtering the open `connections` whose backlog does not fit."""
-    reserved_bytes = backlog_bytes = 0
-    for connection in sorted(connections, key=lambda item: item.statistics.silence_s):
-        reserved_bytes += estimate_retransmitted_bytes(connection.statistics)
-        byte_count = estimate_backlog_bytes(connection.statistics, frame_period_s)
+    reserved_bytes = backlog_bytes = duplicate_bytes = 0
+    overdue, max_silence_s = [], frame_period_s + MIN_RETRANSMISSION_TIMEOUT_S
+    for connection in connections:
+        statistics = connection.statistics
+        if statistics.unacknowledged_bytes:
+            reserved_bytes += estimate_retransmitted_bytes(statistics)
+        if statistics.silence_s > max_silence_s and is_overdue(statistics, frame_period_s):
+            overdue.append(connection)
+            continue
+        # A neighbor's retransmission costs an acknowledgment, as this site's costs a frame.
+        duplicate_bytes += statistics.segment_overhead + SACK_BYTES
+        if connection.state is State.FILTERED:
+            connection.apply_event(Event.COVERED)
+    for connection in sorted(overdue, key=lambda item: item.statistics.silence_s):
+        byte_count = estimate_backlog_bytes(connection.statistics)
         is_covered = backlog_bytes + byte_count <= bucket.backlog_limit
         if is_covered:
             backlog_bytes += byte_count
         if is_covered == (connection.state is State.FILTERED):
             connection.apply_event(Event.COVERED if is_covered else Event.OVERDUE)
-    # A neighbor's retransmission costs an acknowledgment, as this site's costs a frame.
-    duplicate_bytes = sum(
-        item.statistics.segment_overhead + SACK_BYTES
-        for item in connections
-        if not is_overdue(item.statistics, frame_period_s)  # the backlog covers those
-    )
     limit = bucket.unacknowledged_limit - backlog_bytes / RETRANSMISSION_COUNT
     limit = max(limit - duplicate_bytes, bucket.unacknowledged_limit / 2)  # any frame still fits
     window = limit - reserved_bytes / RETRANSMISSION_COUNT
     # Unauthenticated attempts must not be able to close the window.
     attempt_bytes = sum(estimate_retransmitted_bytes(item.statistics) for item in attempts)
     return max(window - attempt_bytes / RETRANSMISSION_COUNT, window / 2, 0.0)
-
-
-def get_acknowledgment_delay(connections: Iterable[Connection]) -> float:
-    """Return the seconds after which a send is expected to have reopened part of the window."""
-    round_trip_s = min((item.statistics.round_trip_s for item in connections), default=0.0)
-    return round_trip_s + DELAYED_ACKNOWLEDGMENT_S

@@ -2,6 +2,7 @@
 
 import ssl
 from collections import deque
+from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 
@@ -28,10 +29,13 @@ PREFERS_X25519 = ssl.OPENSSL_VERSION_INFO[:2] < (3, 5) and can_select_group("X25
 
 
 class TlsIdentity:
+    """The site's key, the certificates that it accepts, and the TLS contexts that hold both."""
+
     def __init__(self, identity_path: Path, peers: dict[str, SiteEntry]) -> None:
         self._identity_path = identity_path
         self.fallback_ids: set[str] = set()  # neighbors that refused `client_context`
         self.pin_certificates(peers)
+        self._loaded_certificates = set(self.neighbor_ids)
         try:
             self.file_content = identity_path.read_bytes()  # the key and the certificate
             self.client_context = self._create_context(ssl.PROTOCOL_TLS_CLIENT)
@@ -52,6 +56,13 @@ class TlsIdentity:
     def fallback_context(self) -> ssl.SSLContext:
         """A client context with the host's groups, for a neighbor whose host excludes X25519."""
         return self._create_context(ssl.PROTOCOL_TLS_CLIENT)
+
+    def is_current(self, identity_path: Path) -> bool:
+        """Return whether the contexts have this key and the pinned certificates."""
+        with suppress(OSError):
+            has_same_key = identity_path.read_bytes() == self.file_content
+            return has_same_key and self._loaded_certificates == self.neighbor_ids.keys()
+        return False
 
     def select_context(self, dialed_id: str | None) -> ssl.SSLContext:
         if dialed_id is None:

@@ -16,12 +16,11 @@ class LinkStatistics(Struct, frozen=True, gc=False):
     retransmission_timeout_s: float = 0.0  # doubles with each retransmission
     send_idle_s: float = 0.0  # since data was last sent or retransmitted
     silence_s: float = 0.0  # since any segment arrived
-    arrival: Instant = Instant(0.0, 0.0)  # of the newest data; never before the true arrival
     segment_overhead: int = SEGMENT_OVERHEAD  # the header bytes of each segment
 
 
 class Link(Protocol):
-    """No method blocks. Any but `read_statistics`, `set_mode` and `close` may raise OSError."""
+    """No method blocks. Only those that carry out I/O or TLS may raise OSError."""
 
     def set_mode(self, mode: SocketMode) -> None: ...
 
@@ -40,6 +39,9 @@ class Link(Protocol):
     def send_plaintext(self, plaintext: bytes) -> None: ...
 
     def read_statistics(self) -> LinkStatistics: ...
+
+    def get_arrival(self) -> Instant:
+        """Return a time by which the newest data of the last `read_statistics` had arrived."""
 
     def close(self) -> None:
         """Reset the connection, so that nothing is retransmitted unmetered afterward."""

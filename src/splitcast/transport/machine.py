@@ -28,7 +28,6 @@ from splitcast.transport.edge import Connection, DuplicateIdentityError, Edge
 from splitcast.transport.errors import classify_error
 from splitcast.transport.flow_control import (
     DELAYED_ACKNOWLEDGMENT_S,
-    get_acknowledgment_delay,
     get_window_share,
     is_overdue,
     update_window,
@@ -82,6 +81,7 @@ class PeerMachine:
         self._bucket = protocol.bucket
         self._handshake_bucket = TokenBucket(1, now.monotonic)
         self._window = 0.0
+        self._round_trip_s = 0.0  # the shortest of any open connection
         self._step_time = self._measurement_time = self._probe_time = now.monotonic
         self._send_time = math.inf  # of the step's frames that have not fit yet
 
@@ -170,7 +170,7 @@ class PeerMachine:
         # The window reopens with each round trip, but a frame that never fits would block the rest.
         byte_limit = self._window
         if byte_limit >= FULL_FRAME_COST:
-            delay_s = get_acknowledgment_delay(connections)
+            delay_s = self._round_trip_s + DELAYED_ACKNOWLEDGMENT_S
             byte_limit *= math.ceil(self.protocol.step_period_s / delay_s)
             byte_limit /= sum(get_window_share(x.statistics) for x in connections) / len(
                 connections
@@ -180,8 +180,12 @@ class PeerMachine:
     def send_frames(self, now: Instant) -> None:
         """Send those of the step's frames that fit the window and the bucket."""
         costs, bucket = self.protocol.unsent_costs, self._bucket
-        is_stale = now.monotonic - self._measurement_time > DELAYED_ACKNOWLEDGMENT_S
-        if costs and (self._send_time < math.inf or is_stale):
+        is_stale = (
+            now.monotonic - self._measurement_time > DELAYED_ACKNOWLEDGMENT_S + self._round_trip_s
+        )
+        if costs and self._send_time < math.inf:
+            self._reopen_window(now)
+        elif costs and is_stale:
             self._measure_connections(now)
         token_count, neighbor_ids = bucket.get_tokens(now.monotonic), []
         is_ample = self._window >= sum(costs.values())
@@ -199,7 +203,7 @@ class PeerMachine:
         self._send_time = math.inf
         if costs := self.protocol.unsent_costs:
             token_count = min(sum(costs.values()), bucket.unacknowledged_limit)
-            delay_s = get_acknowledgment_delay(self._list_open_connections())
+            delay_s = self._round_trip_s + DELAYED_ACKNOWLEDGMENT_S
             refill_time = bucket.get_refill_time(now.monotonic, token_count)
             self._send_time = max(now.monotonic + delay_s, refill_time)
 
@@ -263,7 +267,9 @@ class PeerMachine:
         if has_room and self._get_budget_time(now.monotonic) <= now.monotonic:
             self._advance_attempt(attempt, now)
         else:
-            attempt.admission_time = now.monotonic + get_acknowledgment_delay([attempt])
+            attempt.admission_time = (
+                now.monotonic + attempt.statistics.round_trip_s + DELAYED_ACKNOWLEDGMENT_S
+            )
 
     def _advance_attempt(self, attempt: Connection, now: Instant) -> None:
         link, edge, previous_state = attempt.link, attempt.edge, attempt.state
@@ -341,7 +347,7 @@ class PeerMachine:
             if not rival.is_inbound:
                 self._close_connection(rival, error, now)
         self.on_change(edge)
-        self._restart_deadline(attempt, now)
+        attempt.progress_time = now.monotonic
         self._read_frames(attempt, now)  # the first one has the rates, on which timeouts depend
         if edge.connection:
             attempt.link.limit_retransmission(self._get_timeout(attempt))
@@ -372,9 +378,11 @@ class PeerMachine:
         """A frame to a dead edge holds the window. Once one does, silent edges wait (P8)."""
         frame_period_s = self.protocol.get_frame_period()
         silent = {
-            key: edge.connection.statistics
+            key: statistics
             for key, edge in self.edges.items()
-            if edge.connection and is_overdue(edge.connection.statistics, frame_period_s)
+            if edge.connection
+            and (statistics := edge.connection.statistics).silence_s > frame_period_s
+            and is_overdue(statistics, frame_period_s)
         }
         has_dead_edge = any(statistics.unacknowledged_bytes for statistics in silent.values())
         if has_dead_edge and now.monotonic < self._probe_time + PROBE_PERIOD_S:
@@ -392,19 +400,21 @@ class PeerMachine:
             self._close_connection(connection, error, now)
             return
         self._measure_connection(connection, now)
-        is_accepted = False
+        if frames:
+            connection.arrival = connection.link.get_arrival()
         for frame in frames[-MAX_FRAMES_PER_STEP:]:
-            is_accepted |= self._deliver_frame(connection, frame)
-        if is_accepted:
-            self._restart_deadline(connection, now)
-        elif now.monotonic > connection.deadline:
-            message = f"no valid frame for {self._get_timeout(connection):.3g} s"
+            if self._deliver_frame(connection, frame):
+                connection.progress_time = now.monotonic
+        silence_s = now.monotonic - connection.progress_time
+        if silence_s > SILENCE_TIMEOUT_S and silence_s > (
+            timeout_s := self._get_timeout(connection)
+        ):
+            message = f"no valid frame for {timeout_s:.3g} s"
             self._close_connection(connection, TimeoutError(message), now)
 
     def _deliver_frame(self, connection: Connection, frame: Frame) -> bool:
         assert connection.edge
-        arrival = connection.statistics.arrival
-        return self.protocol.receive_frame(connection.edge.neighbor_id, frame, arrival)
+        return self.protocol.receive_frame(connection.edge.neighbor_id, frame, connection.arrival)
 
     def _write_frames(self, frames: dict[str, Frame], now: Instant) -> None:
         """Charge an estimate for each frame, which the next measurement corrects."""
@@ -419,6 +429,7 @@ class PeerMachine:
                     self._drain_connection(connection, error, now)
                 else:
                     connection.charged_bytes += byte_count
+                    connection.has_new_frame = True
                     self._bucket.charge_bytes(byte_count)
 
     def _write_frame(self, connection: Connection, frame: Frame, prefix: bytes = b"") -> int:
@@ -439,6 +450,13 @@ class PeerMachine:
             self._measure_connection(connection, now)
         self._update_window(now)
 
+    def _reopen_window(self, now: Instant) -> None:
+        """Within a step, only an acknowledgment of this site's frames makes room."""
+        for connection in self._list_open_connections():
+            if connection.has_new_frame or connection.statistics.unacknowledged_bytes:
+                self._measure_connection(connection, now)
+        self._update_window(now)
+
     def _update_window(self, now: Instant) -> list[Connection]:
         """Return the open connections."""
         attempts = self.attempts.values()
@@ -449,17 +467,19 @@ class PeerMachine:
             self.protocol.get_frame_period(),
         )
         self._window = update_window(self._bucket, connections, attempts, frame_period_s)
+        self._round_trip_s = min([x.statistics.round_trip_s for x in connections], default=0.0)
         self._measurement_time = now.monotonic
         return connections
 
     def _measure_connection(self, connection: Connection, now: Instant, extra: int = 0) -> None:
         """Charge the bytes that have left, and `extra` bytes that are about to."""
-        connection.statistics = connection.link.read_statistics()
-        wire_bytes = connection.statistics.wire_bytes + extra
+        connection.statistics = statistics = connection.link.read_statistics()
+        connection.has_new_frame = False
+        wire_bytes = statistics.wire_bytes + extra
         if connection.edge is None:
             # The kernel answers any segment. Charging that would let anyone starve the edges.
             # So only an admitted handshake counts, with the retransmissions of its flight.
-            flight_bytes = connection.statistics.unacknowledged_bytes
+            flight_bytes = statistics.unacknowledged_bytes
             limit = connection.prepaid_bytes + MAX_FLIGHT_RETRANSMISSIONS * flight_bytes
             wire_bytes = min(wire_bytes, max(limit, connection.measured_bytes))
         else:
@@ -467,13 +487,12 @@ class PeerMachine:
         self.bytes_sent += wire_bytes - connection.measured_bytes
         # A frame has prepaid one acknowledgment, which may still be due. A full bucket would lose
         # its refund, and then be charged for it again.
-        charged_bytes = max(
-            wire_bytes, min(connection.charged_bytes, wire_bytes + SEGMENT_OVERHEAD)
-        )
-        if charged_bytes != connection.charged_bytes:
+        connection.measured_bytes, new_bytes = wire_bytes, wire_bytes - connection.charged_bytes
+        if not -SEGMENT_OVERHEAD <= new_bytes <= 0:
+            new_bytes += SEGMENT_OVERHEAD * (new_bytes < 0)
             self._bucket.get_tokens(now.monotonic)  # an earlier refill must not cover them
-            self._bucket.charge_bytes(charged_bytes - connection.charged_bytes)
-        connection.charged_bytes, connection.measured_bytes = charged_bytes, wire_bytes
+            self._bucket.charge_bytes(new_bytes)
+            connection.charged_bytes += new_bytes
 
     def _close_connection(self, connection: Connection, error: Exception, now: Instant) -> None:
         if connection.state is State.CLOSED:

@@ -73,7 +73,8 @@ class PeerNetwork:
     def reconfigure(self, configuration: SiteConfiguration) -> None:
         """Apply changed peers and certificates. Unchanged edges keep their connections."""
         self._update_peers(configuration)  # a revocation applies even if the next line fails
-        self.identity = TlsIdentity(configuration.identity_path, configuration.peers)
+        if not self.identity.is_current(configuration.identity_path):  # loading is slow at a hub
+            self.identity = TlsIdentity(configuration.identity_path, configuration.peers)
 
     def poll_connections(self, deadline: float) -> None:
         """Return after one event, or at monotonic `deadline` at the latest."""

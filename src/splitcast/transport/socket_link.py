@@ -54,6 +54,8 @@ def configure_socket(tcp_socket: socket.socket) -> None:
 
 
 class SocketLink:
+    """Runs TLS over memory buffers, so that it counts the bytes that it gives to the socket."""
+
     def __init__(
         self,
         tcp_socket: socket.socket,
@@ -79,6 +81,7 @@ class SocketLink:
         self._written_bytes = 0
         self._write_count = 0
         self._read_bytes = 0
+        self._data_idle_ms = 0
         self._incoming = ssl.MemoryBIO()
         self._outgoing = ssl.MemoryBIO()
         self._tls: ssl.SSLObject
@@ -166,17 +169,21 @@ class SocketLink:
         ) = _TCP_INFO.unpack(info)
         segments = segments or SEGMENTS_PER_FRAME * self._write_count  # gVisor reports none
         is_drained = not (unacknowledged_segments or unsent)
-        age_s = max(data_idle_ms / 1e3 - ARRIVAL_MARGIN_S, 0.0)
+        self._data_idle_ms = data_idle_ms
         return LinkStatistics(
             self._written_bytes + retransmitted + segments * self._segment_overhead,
             0 if is_drained else max(self._written_bytes - acknowledged, 1),
             round_trip_us / 1e6,
             timeout_us / 1e6,
             send_idle_ms / 1e3,
-            min(data_idle_ms, acknowledgment_idle_ms) / 1e3,
-            Instant(read_monotonic() - age_s, time.time() - age_s),
+            (data_idle_ms if data_idle_ms < acknowledgment_idle_ms else acknowledgment_idle_ms)
+            / 1e3,
             self._segment_overhead,
         )
+
+    def get_arrival(self) -> Instant:
+        age_s = max(self._data_idle_ms / 1e3 - ARRIVAL_MARGIN_S, 0.0)
+        return Instant(read_monotonic() - age_s, time.time() - age_s)
 
     def close(self) -> None:
         self.socket.close()

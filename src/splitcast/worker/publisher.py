@@ -16,7 +16,7 @@ from splitcast.worker.runtime import SiteRuntime
 # Each one tells the server that the worker is not hung. A new reading must be served within 1 s.
 MAX_PUBLICATION_PERIOD_S = 0.75
 # Building the status costs a twentieth of a step. Its counters are published with every step, and
-# the rest when the content, an error or an edge changes, by `expire_status`, and at this period.
+# the rest when the readings, an error or an edge change, by `expire_status`, and at this period.
 STATUS_PERIOD_S = 10.0
 
 
@@ -44,16 +44,24 @@ class RecordPublisher:
         if network and forecast:
             contents = self._encoder.encode_contents(publisher.get_fallback_forecast(), forecast)
             expiry_time = publisher.get_expiry_time()
-            edges = [(edge.state, edge.error) for edge in network.edges.values()]
-            revisions = [neighbor.terms for neighbor in engine.neighbors.values()]
-            # With the strict fallback, a neighbor's freshness need not change the contents.
+            # With the strict fallback, a neighbor's freshness need not change the forecast.
             messages = publisher.snapshot.live_messages if publisher.snapshot else []
-            omissions = [message is None for message in messages]
-            status_key = contents, engine, engine.commit_error, edges, revisions, omissions
+            status_key = (
+                (forecast.origin, forecast.latest_reading, forecast.detector_flags),
+                (
+                    forecast.missing_neighbors,
+                    publisher,
+                    engine.history.version,
+                    engine.commit_error,
+                ),
+                [(edge.state, edge.error) for edge in network.edges.values()],
+                [neighbor.terms for neighbor in engine.neighbors.values()],
+                [message is None for message in messages],
+            )
             live_steps = {
-                key: neighbor.live_message.step
-                for key, neighbor in engine.neighbors.items()
-                if neighbor.live_message and key not in forecast.neighbor_steps
+                key: message.step
+                for key in forecast.missing_neighbors
+                if key in engine.neighbors and (message := engine.neighbors[key].live_message)
             }
             publication = Publication(
                 *contents,

@@ -18,14 +18,14 @@ from splitcast.engine.replay_origin import Origin
 from splitcast.engine.report import build_status
 from splitcast.errors import StorageError
 from splitcast.protocol.clock import compute_phase
-from splitcast.region.manifest import Manifest
+from splitcast.region.manifest import Manifest, get_published_manifest
 from splitcast.schema.forecast import Forecast
 from splitcast.schema.status import SiteStatus
 from splitcast.settings.site_configuration import SiteConfiguration
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.storage.steps.reserve import release_space, reserve_space
 from splitcast.system.clocks import read_instant, read_monotonic
-from splitcast.system.priority import read_cpu_wait_s
+from splitcast.system.priority import CpuWaitClock
 from splitcast.transport.network import PeerNetwork, open_listener
 from splitcast.worker.fencing import create_incarnation
 from splitcast.worker.history_loader import HistoryLoader, create_history_loader, load_annotations
@@ -37,8 +37,9 @@ logger = logging.getLogger(__name__)
 
 
 def _get_history_settings(manifest: Manifest, site_id: str) -> tuple[object, ...]:
-    """Return the parts of `manifest` whose change requires work on the history."""
-    return manifest.parameters, manifest.sites[site_id].detectors, manifest.links
+    """Return the parts of `manifest` whose change requires work on the history or the slots."""
+    published = [site.detectors for site in get_published_manifest(manifest).sites.values()]
+    return manifest.parameters, manifest.sites[site_id].detectors, manifest.links, published
 
 
 def _build_engine_options(configuration: SiteConfiguration, epoch: int) -> EngineOptions:
@@ -81,6 +82,7 @@ class SiteRuntime:
         self._cleaned_loader: HistoryLoader | None = None
         self.detector_flags: dict[str, list[str]] = {}  # of a recently served forecast
         self.commit_cpu_wait_s = 0.0  # the part of the commits' time that is not the disk's
+        self._cpu_wait = CpuWaitClock()
         self.recorder = ForecastRecorder(configuration)
         if listener is None:  # an idle engine needs no weights file, which this machine may lack
             settings = replace(
@@ -221,6 +223,7 @@ class SiteRuntime:
             loader.update_blocks()
         loader.history.set_links(configuration.manifest.links)
         load_annotations(loader.history, configuration)
+        self.engine.model.prepare_edges(configuration.manifest)  # a hub's would stall its steps
         loader.load_changes()
         return loader
 
@@ -239,7 +242,11 @@ class SiteRuntime:
 
     def _commit_steps(self, steps: list[PendingStep]) -> float:
         """Save `steps` with one flush. Return the step periods that were spent waiting for it."""
-        engine, start_time, start_wait_s = self.engine, read_monotonic(), read_cpu_wait_s()
+        engine, start_time, start_wait_s = (
+            self.engine,
+            read_monotonic(),
+            self._cpu_wait.read_wait_s(),
+        )
         was_failing, is_first = engine.commit_error is not None, not engine.recovery.has_saved_step
         try:
             self._checkpoints.save(steps)
@@ -254,7 +261,7 @@ class SiteRuntime:
                 logger.error("training suspended", extra={"cause": str(error)})
             return 0.0
         # Either read can fail, for example without a free descriptor.
-        cpu_wait_s = max(read_cpu_wait_s() - start_wait_s, 0.0) if start_wait_s else 0.0
+        cpu_wait_s = max(self._cpu_wait.read_wait_s() - start_wait_s, 0.0) if start_wait_s else 0.0
         self.commit_cpu_wait_s += cpu_wait_s
         now = read_instant()
         disk_wait_s = max(now.monotonic - start_time - cpu_wait_s, 0.0)

@@ -29,8 +29,9 @@ from splitcast.worker.fencing import Fence
 from splitcast.worker.maintenance import Maintenance, request_maintenance
 from splitcast.worker.monitors.site_monitor import SiteMonitor
 from splitcast.worker.publisher import RecordPublisher
-from splitcast.worker.runtime import SiteRuntime, TrainingEndedError
+from splitcast.worker.runtime import SiteRuntime
 from splitcast.worker.source_supervisor import SourceHost, SourceSupervisor
+from splitcast.worker.step_loop import ReplicaPolicy, StandalonePolicy, StepLoop
 from splitcast.worker.step_role import StartReplica, WorkerParts
 from splitcast.worker.worker_backend import WorkerBackend
 
@@ -79,13 +80,15 @@ class Worker(WorkerInterface):
         self.recorder = self._runtime.recorder
         self.is_stopping = False
         self._fence = Fence(configuration.directory, self._runtime.engine.checkpoint)
+        policy = StandalonePolicy(self._runtime, self._monitor, self._fence, self._apply_new_blocks)
+        self._loop = StepLoop(self._runtime, self._publisher, policy, self._follow_configuration)
         if is_replica:
             self._become_replica()
         else:
             self._fence.check_mark()
             with suppress(StorageError):  # a site on a full disk must still start
                 convert_format(self._readings)
-        self._publish_forecast()
+        self._loop.publish_forecast()
 
     def answer_request(self, request: Request, configuration_number: int) -> bytes:
         """`configuration_number` counts the changes of the server's configuration."""
@@ -107,32 +110,7 @@ class Worker(WorkerInterface):
     def run_steps(self) -> None:
         """Run until `is_stopping` is set. Only this thread uses the engine."""
         while not self.is_stopping:
-            self._follow_configuration()
-            deadline: float | None = math.inf
-            if self._backend.role:
-                deadline = self._backend.role.wait_for_training(
-                    self._backend.configuration, self._publisher.publish_state
-                )
-            if deadline is None or self._runtime.network is None:
-                self._publish_forecast()
-                continue
-            step_time = self._runtime.engine.get_next_step_time()
-            self._runtime.network.poll_connections(
-                min(step_time, deadline, self._publisher.refresh_time)
-            )
-            if self._backend.role is None:
-                self._fence.observe_notices(self._runtime.network.identity.server_names)
-                self._fence.observe_recovery(self._runtime.engine.recovery)
-            if (now := read_monotonic()) >= step_time:
-                self._follow_configuration()
-                self._apply_new_blocks()
-                if self._backend.role is None or self._backend.role.is_trainer:
-                    if self._monitor.save_lost_span() and self._backend.role:
-                        self._backend.role.share_loss()
-                    with suppress(TrainingEndedError):
-                        self._runtime.run_step()
-            if now >= min(step_time, self._publisher.refresh_time):
-                self._publish_forecast()
+            self._loop.run_pass()
         self._runtime.recording_delay_s = 0  # the current origin has been served
         self._publisher.publish_state()
 
@@ -156,12 +134,6 @@ class Worker(WorkerInterface):
         # No reply follows, which would carry the observer's attached notifications.
         latest_reading = backend.get_history().latest_timestamp
         self._channel.send_notification(ServerInterface.report_latest_reading, latest_reading)
-
-    def _publish_forecast(self) -> None:
-        publication = self._publisher.publish_state()
-        role = self._backend.role
-        if role and role.epoch and self._runtime.engine.serving_publisher.snapshot:
-            role.publish_forecast(role.epoch, publication)
 
     def _build_status(self) -> SiteStatus:
         status = self._runtime.get_status()
@@ -206,10 +178,11 @@ class Worker(WorkerInterface):
             self._retry_time = read_monotonic() + RECONFIGURATION_RETRY_PERIOD_S
 
     def _apply_new_blocks(self) -> None:
-        """A block must not wait for the server, which may be paused or have just resumed (P6)."""
+        """A block must not wait for the server, which may be paused or have just resumed (P6).
+
+        Only a site without replicas does this. A replica's blocks are the committed ones.
+        """
         running = self._backend.configuration
-        if self._backend.role:
-            return  # a replica's blocks are the committed ones
         with suppress(InputError, OSError):  # the server reports it
             version = os.stat(f"{running.directory}/{SETTINGS_FILE}").st_ctime_ns
             if version != self._settings_version:
@@ -229,11 +202,14 @@ class Worker(WorkerInterface):
             self._runtime,
             self._checkpoints,
             self._readings,
-            self._publish_forecast,
+            self._loop.publish_forecast,
             self._observe_command,
         )
         role, writer, attach_stores = self._start_replica(parts)
         with self._backend.write_lock:
             attach_stores()
             self._backend.writer, self._backend.role = writer, role
+        self._loop.policy = ReplicaPolicy(
+            self._runtime, self._monitor, role, self._publisher, lambda: self._backend.configuration
+        )
         self._backend.switch_interval.add_jobs(1)  # any replicated command may be long

@@ -1,0 +1,131 @@
+"""The worker's main loop: wait for the next step, run it, and publish it.
+
+The loop is the same with and without replicas. What differs is behind `LoopPolicy`.
+"""
+
+import math
+from collections.abc import Callable
+from typing import Protocol
+
+from splitcast.ipc.publication import Publication
+from splitcast.settings.site_configuration import SiteConfiguration
+from splitcast.system.clocks import read_monotonic
+from splitcast.transport.network import PeerNetwork
+from splitcast.worker.fencing import Fence
+from splitcast.worker.monitors.site_monitor import SiteMonitor
+from splitcast.worker.publisher import RecordPublisher
+from splitcast.worker.runtime import SiteRuntime, TrainingEndedError
+from splitcast.worker.step_role import StepRole
+
+
+class LoopPolicy(Protocol):
+    def wait_for_training(self) -> float | None:
+        """Return when the loop must call again. If this process does not train, sleep for None."""
+
+    def observe_network(self, network: PeerNetwork) -> None: ...
+
+    def prepare_step(self) -> bool:
+        """Return whether the step that is due may run."""
+
+    def share_publication(self, publication: Publication) -> None: ...
+
+
+class StandalonePolicy:
+    """A site without replicas always trains, unless its fence finds that it has been replaced."""
+
+    def __init__(
+        self,
+        runtime: SiteRuntime,
+        monitor: SiteMonitor,
+        fence: Fence,
+        apply_new_blocks: Callable[[], None],
+    ) -> None:
+        self._runtime, self._monitor, self._fence = runtime, monitor, fence
+        self._apply_new_blocks = apply_new_blocks
+
+    def wait_for_training(self) -> float | None:
+        return math.inf
+
+    def observe_network(self, network: PeerNetwork) -> None:
+        self._fence.observe_notices(network.identity.server_names)
+        self._fence.observe_recovery(self._runtime.engine.recovery)
+
+    def prepare_step(self) -> bool:
+        self._apply_new_blocks()
+        self._monitor.save_lost_span()
+        return True
+
+    def share_publication(self, publication: Publication) -> None:
+        """Its only readers are its own servers."""
+
+
+class ReplicaPolicy:
+    """A replica trains while it holds the lease, and gives the others what it publishes."""
+
+    def __init__(
+        self,
+        runtime: SiteRuntime,
+        monitor: SiteMonitor,
+        role: StepRole,
+        publisher: RecordPublisher,
+        get_configuration: Callable[[], SiteConfiguration],
+    ) -> None:
+        self._runtime, self._monitor, self._role = runtime, monitor, role
+        self._publisher, self._get_configuration = publisher, get_configuration
+
+    def wait_for_training(self) -> float | None:
+        configuration = self._get_configuration()
+        return self._role.wait_for_training(configuration, self._publisher.publish_state)
+
+    def observe_network(self, network: PeerNetwork) -> None:
+        """The lease fences it."""
+
+    def prepare_step(self) -> bool:
+        if not self._role.is_trainer:
+            return False
+        if self._monitor.save_lost_span():
+            self._role.share_loss()
+        return True
+
+    def share_publication(self, publication: Publication) -> None:
+        if self._role.epoch and self._runtime.engine.serving_publisher.snapshot:
+            self._role.publish_forecast(self._role.epoch, publication)
+
+
+class StepLoop:
+    """Drives the runtime and the publisher on one thread. `policy` may change between passes."""
+
+    def __init__(
+        self,
+        runtime: SiteRuntime,
+        publisher: RecordPublisher,
+        policy: LoopPolicy,
+        follow_configuration: Callable[[], None],
+    ) -> None:
+        self.policy = policy
+        self._runtime, self._publisher = runtime, publisher
+        self._follow_configuration = follow_configuration
+
+    def run_pass(self) -> None:
+        """Wait for one event of the network or for the next deadline, and do what is due."""
+        runtime, publisher = self._runtime, self._publisher
+        self._follow_configuration()
+        deadline = self.policy.wait_for_training()
+        if deadline is None or (network := runtime.network) is None:
+            self.publish_forecast()
+            return
+        step_time = runtime.engine.get_next_step_time()
+        network.poll_connections(min(step_time, deadline, publisher.refresh_time))
+        self.policy.observe_network(network)
+        if (now := read_monotonic()) >= step_time:
+            self._follow_configuration()
+            try:
+                if self.policy.prepare_step():
+                    runtime.run_step()
+            except TrainingEndedError:
+                pass
+        if now >= step_time or now >= publisher.refresh_time:
+            self.publish_forecast()
+
+    def publish_forecast(self) -> None:
+        self.policy.share_publication(self._publisher.publish_state())
