@@ -78,6 +78,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 ## Screening
 
 - [Screening](screening.md)
+- [The history of 20,000 detectors](large-history.md)
 - [Following disruptions](disruptions.md)
 - [A frozen envelope, so that no rule can suppress a flag](envelope.md)
 
@@ -97,6 +98,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 ## Stored readings
 
 - [Layout of the reading store](reading-store.md)
+- [A typed decoder for the API's own formats](typed-decoder.md)
 - [Reversible data](reversible-data.md)
 - [Write stamps](write-stamps.md)
 - [Undo by request, and keys that only deduplicate](undo-by-request.md)
