@@ -48,3 +48,24 @@ The relay acknowledges frames itself, so "one frame in flight" no longer limits 
 The proxy comes from `https_proxy`, not from `site.toml`: it belongs to the machine, and replicas share their settings.
 
 The exchange with the relay is not TLS, so a firewall that inspects port 443 blocks it. An outer TLS layer would add about 22 bytes per frame, and a certificate for each relay. It is not built.
+
+## Measurements, and what went wrong
+
+`python -m verification.alliance` ran at a load average of 26 to 82 on 32 cores.
+
+| Run | Forecasts that lack an edge of the changed site: move, rotation, rotation behind NAT |
+|---|---|
+| 15 sites, wire format 5 | 50, 53, 68. Each revision replaced the engine, and closed every connection whose Hello had the old revision. |
+| 15 sites, wire format 6, which keeps the engine | 0, 0, 0 |
+| 100 sites, wire format 6 | 0, 0, 0 |
+
+One kind of edge is still closed by a rotation: a direct one from an outbound-only site to the site that rotates, which cannot dial it. The outbound-only end closes it when the old
+certificate is withdrawn, and dials again at once, within the staleness bound. A relay's loss takes 9.3 to 9.7 s, of which 5 s are the timeout for silence.
+
+`region add` of 4,000 cards with 208,000 links took 18.4 CPU s once it was linear, 14.3 s after the link reader stopped matching every column pattern against every row, and 11.2 s without garbage collection.
+The largest remaining part is the TOML encoder. The registrar runs that for each revision too, so `site enroll` waits 8.5 s at 4,000 sites. To make that constant, the registrar would have to append changes to a log, and
+rewrite the manifest later. That is not built, since the maintainer's commands edit the same file.
+
+- The poller first had a permanent thread. That kept the server from [forking a replacement worker](worker-restarts.md), so each poll now has a new one.
+- The first tests reserved a block of ports each until the end of their module, and exhausted the suite's 125 blocks.
+- A restore reset the approvals but kept the policy, which would have approved a neighbor that was blocked after the backup. It now ends the policy.

@@ -28,7 +28,6 @@ REGISTRAR_URL = f"http://{network.REGISTRAR_ADDRESS}"
 MOVED_ADDRESS = "198.18.200.1"
 DETECTOR_COUNT = 9
 NEIGHBOR_OFFSETS = (1, 2, 3)  # in a ring; the third joins two outbound-only sites
-PEER_BUDGET = 50_000
 EFFECT_TIMEOUT_S = 120.0
 RELAY_LOSS_TIMEOUT_S = 20.0
 SETTLING_S = 10.0
@@ -37,7 +36,10 @@ SETTLING_S = 10.0
 class Alliance:
     """The maintainer, the relays and the operators, each with a directory of its own."""
 
-    def __init__(self, directory: Path, hosts: list[Host], stack: ExitStack) -> None:
+    def __init__(
+        self, directory: Path, hosts: list[Host], peer_budget: int, stack: ExitStack
+    ) -> None:
+        self.peer_budget = peer_budget
         self.hosts = {host.site_id: host for host in hosts}
         self.manifest = directory / "maintainer" / "region.toml"
         self.clients: dict[str, SiteClient] = {}
@@ -83,7 +85,7 @@ class Alliance:
             "\n".join(["detector_id", *detector_ids])
         )
         options = ["--detectors", detectors, "--accept-neighbors", "--advertise-host", host.address]
-        options += ["--api-host", "0.0.0.0", "--plain-http"]
+        options += ["--api-host", "0.0.0.0", "--plain-http", "--peer-budget", self.peer_budget]
         if host.is_outbound_only:
             options += ["--outbound-only", *(f"--relay={x}" for x in network.RELAY_ADDRESSES)]
         self.run_site_command(site_id, "enroll", invitation.strip(), *options)
@@ -146,6 +148,8 @@ class Alliance:
 
 
 def move_site(alliance: Alliance, site_id: str) -> None:
+    """The old address stays reachable, so any interruption is due to the revision."""
+
     def has_new_address(key: str) -> bool:
         return alliance.read_document(key, "region.toml")["sites"][site_id]["host"] == MOVED_ADDRESS
 
@@ -243,7 +247,7 @@ def run_check(alliance: Alliance, stack: ExitStack) -> dict:
     stop.set()
     omissions = {key: client.omissions for key, client in alliance.clients.items()}
     (alliance.directory / "omissions.json").write_text(json.dumps(omissions))
-    findings, peaks = check_bandwidth(packets, PEER_BUDGET, [])
+    findings, peaks = check_bandwidth(packets, alliance.peer_budget, [])
     clients = alliance.clients.values()
     violations = [text for client in clients for text in client.violations] + alliance.violations
     violations += [f"P7: {text}" for finding in findings for text in finding.examples]
@@ -262,12 +266,15 @@ def run_check(alliance: Alliance, stack: ExitStack) -> dict:
 @click.command(help=__doc__, context_settings={"show_default": True})
 @click.argument("directory", type=click.Path(exists=False, path_type=Path))
 @click.option("--sites", "site_count", type=click.IntRange(12, 400), default=100)
-def main(directory: Path, site_count: int) -> None:
+@click.option("--peer-budget", default=50_000, help="Of each site, in bytes per second.")
+def main(directory: Path, site_count: int, peer_budget: int) -> None:
     if not enter_namespaces():
         raise click.ClickException("this check must be able to create network namespaces")
     directory.mkdir(parents=True)
     with ExitStack() as stack:
-        alliance = Alliance(directory.absolute(), network.create_hosts(site_count), stack)
+        alliance = Alliance(
+            directory.absolute(), network.create_hosts(site_count), peer_budget, stack
+        )
         result = run_check(alliance, stack)
     click.echo(json.dumps(result, indent=2))
     sys.exit(bool(result["violation_count"]))

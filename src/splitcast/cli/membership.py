@@ -1,6 +1,7 @@
 """The `splitcast region` commands that edit a manifest, and `suggest-links`."""
 
 import csv
+import gc
 import sys
 from pathlib import Path
 
@@ -24,6 +25,8 @@ from splitcast.system.files import lock_file
 def _lock_manifest(context: click.Context, _: click.Parameter, path: Path) -> Path:
     """Commands on one manifest run in turn, since each replaces what it has read."""
     context.with_resource(lock_file(path))
+    gc.disable()  # a large manifest has millions of objects, and no cycle
+    context.call_on_close(gc.enable)
     return path
 
 

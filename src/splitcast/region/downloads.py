@@ -18,6 +18,7 @@ from splitcast.errors import InputError, SplitcastError
 SITES_DIRECTORY = "sites"
 RELAY_MEMBERS_FILE = "relay-members.json"
 SOCKET_TIMEOUT_S = 15.0
+POST_TIMEOUT_S = 100.0  # the registrar answers once it has published
 DOWNLOAD_TIMEOUT_S = 120.0
 MAX_FILE_BYTES = 64 << 20
 CHUNK_BYTES = 1 << 16
@@ -66,7 +67,8 @@ def open_url(
     opener.add_handler(urllib.request.UnknownHandler())
     request = urllib.request.Request(url, body, {"Cache-Control": "max-age=0"} | (headers or {}))
     try:
-        with opener.open(request, timeout=SOCKET_TIMEOUT_S) as response:
+        timeout_s = SOCKET_TIMEOUT_S if body is None else POST_TIMEOUT_S
+        with opener.open(request, timeout=timeout_s) as response:
             if response.status not in (200, 304):
                 cause = _describe_refusal(response)
                 raise DownloadError(f"{url} answers {response.status}: {cause}", response.status)

@@ -7,13 +7,14 @@ from datetime import date
 from pathlib import Path
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
+import msgspec
 from msgspec.structs import replace
 
 from splitcast.errors import InputError
 from splitcast.region.manifest import MANIFEST_VERSION, Manifest, SiteEntry
 from splitcast.schema.quantities import UNITS
 from splitcast.schema.region_parameters import RegionParameters
-from splitcast.system.files import read_toml, write_toml
+from splitcast.system.files import read_toml, replace_file
 
 MANIFEST_FILE = "region.toml"
 INTERVALS_S = (10, 15, 20, 30, 60, 100, 120, 150, 180, 300, 450, 600, 900, 1800, 3600)
@@ -33,9 +34,13 @@ def read_manifest(path: Path) -> Manifest:
     return manifest
 
 
-def write_manifest(path: Path, manifest: Manifest) -> None:
+def encode_manifest(manifest: Manifest) -> bytes:
     validate_manifest(manifest)
-    write_toml(path, replace(manifest, format_version=MANIFEST_VERSION))
+    return msgspec.toml.encode(replace(manifest, format_version=MANIFEST_VERSION))
+
+
+def write_manifest(path: Path, manifest: Manifest) -> None:
+    replace_file(path, encode_manifest(manifest))
 
 
 def validate_site_id(site_id: str) -> None:

@@ -13,7 +13,7 @@ from splitcast.errors import InputError, SplitcastError, StorageError
 from splitcast.region.card_requests import CardRequest, SignedRequest
 from splitcast.region.certificates import validate_identities
 from splitcast.region.manifest import Manifest
-from splitcast.region.manifest_file import read_manifest, write_manifest
+from splitcast.region.manifest_file import encode_manifest, read_manifest
 from splitcast.region.publishing import RevisionPublisher, get_key_path
 from splitcast.registrar.admission import (
     CardBatch,
@@ -22,7 +22,7 @@ from splitcast.registrar.admission import (
     decode_request,
 )
 from splitcast.registrar.state import get_state_path, read_state, write_state
-from splitcast.system.files import lock_file
+from splitcast.system.files import lock_file, replace_file
 
 FILE_POLL_PERIOD_S = 0.5
 RENEWAL_PERIOD_S = 3600.0  # between searches for signatures that are half expired
@@ -45,14 +45,15 @@ class Registrar:
         self._path, self._url = manifest_path, url
         self._requests: queue.SimpleQueue[_WaitingRequest] = queue.SimpleQueue()
         self._publication_time = math.inf
-        self._manifest_version: object = None
+        self._manifest_content: bytes | None = None
+        self._published_inputs: object = None
         with lock_file(manifest_path):
             self._publisher = RevisionPublisher(manifest_path, directory, validity_days)
             self._state = read_state(manifest_path)
             self._state.url = url
             write_state(manifest_path, self._state)
             self._load_files()
-            self._publish_manifest(self._manifest)
+            self._publish_manifest()
 
     @property
     def maintainer_fingerprint(self) -> str:
@@ -90,7 +91,7 @@ class Registrar:
     def _apply_requests(self, requests: list[_WaitingRequest]) -> None:
         self._load_files()
         state, now = read_state(self._path), int(time.time())  # a copy, which the batch changes
-        manifest, batch = self._manifest, CardBatch(self._manifest, state)
+        batch = CardBatch(self._manifest, state)
         for waiting in requests:
             try:
                 batch.add_request(waiting.signed, waiting.request, now)
@@ -100,9 +101,9 @@ class Registrar:
             manifest = batch.build_manifest()
             # The state comes first: a crash between the writes must not leave an invitation open.
             write_state(self._path, state)
-            write_manifest(self._path, manifest)
+            self._save_manifest(manifest)
             logger.info("cards accepted", extra={"site_ids": list(batch.cards)})
-        self._publish_manifest(manifest)
+        self._publish_manifest()
         for waiting in requests:
             if not waiting.outcome.done():
                 waiting.outcome.set_result(None)
@@ -111,15 +112,24 @@ class Registrar:
         """The versions are set last, so that `submit_card` never trusts an outdated copy."""
         versions = self._get_file_versions()
         try:
-            if versions[0] != self._manifest_version:
+            if (content := self._path.read_bytes()) != self._manifest_content:
                 validate_identities(manifest := read_manifest(self._path))
-                self._manifest, self._manifest_version = manifest, versions[0]
+                self._manifest, self._manifest_content = manifest, content
             self._state = read_state(self._path)
         finally:
             self._file_versions = versions
 
-    def _publish_manifest(self, manifest: Manifest) -> None:
-        revision, site_ids = self._publisher.publish_manifest(manifest, self._url)
+    def _save_manifest(self, manifest: Manifest) -> None:
+        replace_file(self._path, content := encode_manifest(manifest))
+        self._manifest, self._manifest_content = manifest, content
+
+    def _publish_manifest(self) -> None:
+        """A change of the state alone, as by an invitation, costs no pass over the sites."""
+        inputs = self._manifest_content, get_key_path(self._path).read_bytes()
+        if inputs == self._published_inputs and time.monotonic() < self._publication_time:
+            return
+        revision, site_ids = self._publisher.publish_manifest(self._manifest, self._url)
+        self._published_inputs = inputs
         self._publication_time = time.monotonic() + RENEWAL_PERIOD_S
         if site_ids:
             logger.info("published", extra={"revision": revision, "site_count": len(site_ids)})
