@@ -114,6 +114,7 @@ def test_site_trains_stores_and_restarts_after_the_examples(tmp_path, arguments)
         cluster.wait_until_joint()
         site = cluster.sites["a"]
         (tmp_path / "detectors.csv").write_text("detector_id\na0\na1\na2\na3\na4\na5\n")
+        (tmp_path / "routes.csv").write_text("route_id,detector_id,length_m\nr,a0,500\n")
         assert len(list_examples()) > 15
         for name, options in list_examples():
             if name == "revoke-token":  # the site must also start with the token

@@ -12,7 +12,7 @@ from types import SimpleNamespace
 import pytest
 from paho.mqtt import publish
 
-from tests.support.cluster import reserve_ports, wait_until
+from tests.support.cluster import wait_until
 
 MOSQUITTO = shutil.which("mosquitto", path=f"{os.environ['PATH']}:/usr/sbin")
 needs_mosquitto = pytest.mark.skipif(not MOSQUITTO, reason="Mosquitto is not installed")
@@ -57,7 +57,10 @@ def run_feed_server(answer_request, tls_context=None):
 @contextmanager
 def run_broker(directory, password=None):
     """With `password`, the broker admits only the user "site"."""
-    port, path = reserve_ports(1), directory / "mosquitto.conf"
+    reservation = socket.socket()  # while it is bound, the kernel assigns its port to no other
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    port, path = reservation.getsockname()[1], directory / "mosquitto.conf"
     lines = [f"listener {port} 127.0.0.1", "user root", f"allow_anonymous {not password}".lower()]
     if password:
         subprocess.run(
@@ -71,7 +74,10 @@ def run_broker(directory, password=None):
         messages = [("traffic/loops", payload, 1, retain) for payload in payloads]
         publish.multiple(messages, "127.0.0.1", port, auth=authentication)
 
-    with subprocess.Popen([MOSQUITTO, "-c", path], stderr=subprocess.DEVNULL) as process:
+    with (
+        reservation,
+        subprocess.Popen([MOSQUITTO, "-c", path], stderr=subprocess.DEVNULL) as process,
+    ):
         try:
             wait_until(lambda: socket.create_connection(("127.0.0.1", port)).close() or True)
             url = f"mqtt://127.0.0.1:{port}/traffic/#"

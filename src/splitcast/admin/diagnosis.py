@@ -34,6 +34,7 @@ from splitcast.settings.replica_settings import (
     REPLICATION_IDENTITY_FILE,
     read_replica_settings,
 )
+from splitcast.settings.routes import read_routes
 from splitcast.settings.site_configuration import (
     API_KEY_FILE,
     IDENTITY_FILE,
@@ -154,6 +155,7 @@ def _check_edited_files(configuration: SiteConfiguration) -> Iterator[Finding]:
         parse_model,
         read_annotations,
         read_detector_details,
+        read_routes,
         read_saved_descriptions,
     ]
     directory = configuration.directory

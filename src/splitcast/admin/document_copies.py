@@ -39,7 +39,11 @@ from splitcast.system.files import PRIVATE_MODE, PUBLIC_MODE, decode_text, repla
 EDITABLE_NAMES = tuple(name for name in DOCUMENT_NAMES if name.endswith(".toml"))
 _HEADER = "# splitcast document {}, version {}. Keep this line for `splitcast site apply`.\n"
 _HEADER_PATTERN = re.compile(r"^# splitcast document (\S+), version (\w+)\..*\n?", re.MULTILINE)
-_EMPTY_CONTENTS = {"detectors.toml": b"[detectors]\n", "sources.toml": b"[sources]\n"}
+_EMPTY_CONTENTS = {
+    "detectors.toml": b"[detectors]\n",
+    "routes.toml": b"[routes]\n",
+    "sources.toml": b"[sources]\n",
+}
 
 
 def export_document(directory: Path, name: str) -> bytes:

@@ -100,6 +100,7 @@ SITE_COMMANDS = {
     "export": "export:export_readings",
     "import": "readings:import_readings",
     "source": "source:save_source",
+    "routes": "routes:load_routes",
     "check-feeds": "feed_check:check_feeds",
     "changes": "changes:list_changes",
     "undo": "changes:undo_changes",

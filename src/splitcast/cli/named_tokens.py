@@ -28,7 +28,10 @@ from splitcast.settings.site_configuration import SiteSettings, generate_token, 
     metavar="TIME",
     help="An ISO 8601 date or time, in UTC unless it has an offset. By default it never expires.",
 )
-def add_token(directory: Path, name: str, rate: float, expires: datetime | None) -> None:
+@click.option("--monitoring-only", is_flag=True, help="It gets only /v1/status and /metrics.")
+def add_token(
+    directory: Path, name: str, rate: float, expires: datetime | None, monitoring_only: bool
+) -> None:
     """Create a named read token with a rate limit, and print it once."""
     token = generate_token()
     if expires:
@@ -36,7 +39,12 @@ def add_token(directory: Path, name: str, rate: float, expires: datetime | None)
         if expires <= datetime.now(UTC):
             raise InputError(f"--expires {expires.isoformat()} is in the past")
     digest = sha256(token.encode()).hexdigest()
-    fields = {"sha256": digest, "requests_per_s": rate, "expires_at": expires}
+    fields = {
+        "sha256": digest,
+        "requests_per_s": rate,
+        "expires_at": expires,
+        "monitoring_only": monitoring_only,
+    }
     try:
         added = msgspec.convert({name: fields}, dict[TokenName, NamedToken])
     except msgspec.ValidationError as error:
@@ -64,7 +72,8 @@ def list_tokens(directory: Path) -> None:
         if token.expires_at:
             state = "expires" if token.expires_at > datetime.now(UTC) else "expired"
             expiry = f"{state} {token.expires_at.isoformat()}"
-        click.echo(f"{name}: {token.requests_per_s:g} requests/s, {expiry}")
+        scope = ", monitoring only" * token.monitoring_only
+        click.echo(f"{name}: {token.requests_per_s:g} requests/s, {expiry}{scope}")
 
 
 @click.command()

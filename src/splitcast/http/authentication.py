@@ -12,11 +12,16 @@ from splitcast.http.rate_limits import RateBucket
 from splitcast.http.responses import HttpError
 from splitcast.settings.api_access import NamedToken
 
-# read: forecasts, status and metrics, and never a reading. write: posting readings.
-# operator: everything that contains readings. An operator token has the read permission too.
-Permission = Literal["read", "write", "operator"]
+# monitor: status and metrics. read: forecasts, and never a reading. write: posting readings.
+# operator: everything that contains readings. operator includes read, and read includes monitor.
+Permission = Literal["monitor", "read", "write", "operator"]
 
-_TOKEN_NAMES = {"read": "a read token", "write": "a write token", "operator": "an operator token"}
+_TOKEN_NAMES = {
+    "monitor": "a read token",
+    "read": "a read token",
+    "write": "a write token",
+    "operator": "an operator token",
+}
 _CHALLENGE_HEADER = b"WWW-Authenticate: Bearer\r\n"
 
 
@@ -61,17 +66,18 @@ class TokenVerifier:
     ) -> None:
         self._grants: dict[str, Grant] = {}
         for tokens, permissions in (
-            (read_tokens, {"read"}),
+            (read_tokens, {"monitor", "read"}),
             (write_tokens, {"write"}),
-            (operator_tokens, {"read", "operator"}),
+            (operator_tokens, {"monitor", "read", "operator"}),
         ):
             for token in tokens:
                 digest = sha256(token.encode()).hexdigest()
                 self._grants.setdefault(digest, Grant(set())).permissions |= permissions
         for name, named, bucket in named_tokens:
             expiry_time = named.expires_at.timestamp() if named.expires_at else inf
+            permissions = {"monitor"} if named.monitoring_only else {"monitor", "read"}
             self._grants[named.sha256] = Grant(
-                {"read"}, name, expiry_time, named.requests_per_s, bucket
+                permissions, name, expiry_time, named.requests_per_s, bucket
             )
 
     def verify_header(self, authorization: bytes, permission: Permission) -> Grant:

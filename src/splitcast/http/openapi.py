@@ -1,7 +1,8 @@
 """The OpenAPI 3.1 document, derived from the endpoints and their msgspec types."""
 
+import re
 from collections.abc import Iterable, Sequence
-from typing import Annotated, Any, get_args
+from typing import Annotated, Any
 
 import msgspec
 
@@ -11,7 +12,15 @@ from splitcast.schema.descriptions import describe
 
 JsonObject = dict[str, Any]
 
+_ADMITTED_TOKENS: dict[Permission | None, list[str]] = {
+    None: [],
+    "monitor": ["read", "operator", "monitoring"],
+    "read": ["read", "operator"],
+    "write": ["write"],
+    "operator": ["operator"],
+}
 _TOKEN_DESCRIPTIONS = {
+    "monitoring": "Gets only the status and the metrics without forecasts",
     "read": "Gets forecasts, status and metrics, and never a reading",
     "write": "Posts readings, and gets nothing",
     "operator": "Gets what a read token gets, and everything that contains readings",
@@ -49,6 +58,9 @@ def build_openapi_document(endpoints: Sequence[Endpoint]) -> JsonObject:
         for name, description in endpoint.headers.items():
             header = {"name": name, "in": "header", "description": description}
             operation.setdefault("parameters", []).append(header | {"schema": {"type": "string"}})
+        for name in re.findall(r"\{(\w+)\}", endpoint.path):
+            parameter = {"name": name, "in": "path", "required": True, "schema": {"type": "string"}}
+            operation.setdefault("parameters", []).append(parameter)
         paths.setdefault(endpoint.path, {})[endpoint.method.lower()] = operation
     security_schemes = {
         f"{name}_token": {"type": "http", "scheme": "bearer", "description": description}
@@ -74,13 +86,11 @@ def _remove_boolean_items(node: object) -> None:
 
 def _describe_operation(endpoint: Endpoint, schemas: dict[Any, JsonObject]) -> JsonObject:
     statuses = dict(endpoint.other_statuses)
-    token_kinds = [name for name in get_args(Permission) if name == endpoint.permission]
-    if endpoint.permission == "read":
-        token_kinds.append("operator")
+    token_kinds = _ADMITTED_TOKENS[endpoint.permission]
     if token_kinds:
         statuses[401] = "The token is missing, unknown or expired"
         statuses[403] = f"The token lacks the {endpoint.permission} permission"
-    if endpoint.permission == "read":
+    if "read" in token_kinds:
         statuses[429] = "A named token exceeds its rate limit"
     content = _describe_content(schemas.get(endpoint.response), endpoint.other_response_types)
     responses: JsonObject = {"200": {"description": endpoint.summary, "content": content}}

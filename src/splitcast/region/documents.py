@@ -16,6 +16,7 @@ DOCUMENT_NAMES = (  # in the order of their writing: an approval precedes the ma
     "identity.pem",
     "region.toml",
     "membership.toml",
+    "routes.toml",
     "sources.toml",
 )
 PUBLIC_NAMES = ("card.toml", "region.toml")

@@ -64,7 +64,7 @@ class DetectorTable:
 
 
 @dataclass
-class _Row:
+class TableRow:
     cells: dict[str, str]  # by role; missing values are absent
     decimal_mark: str | None  # None if the file does not prove it
     is_point_default: bool  # commas separate the cells, and no number proves a mark
@@ -101,7 +101,7 @@ def read_detectors(path: Path, default_site_id: str | None = None) -> DetectorTa
     coordinates: Coordinates = {}
     details = {}
 
-    def add_detector(row: _Row) -> None:
+    def add_detector(row: TableRow) -> None:
         detector_id = row.cells["detector_id"]
         site_id = row.cells.get("site_id") or str(default_site_id)
         folded_id = unicodedata.normalize("NFKC", site_id).casefold().rstrip(".")
@@ -123,7 +123,7 @@ def read_detectors(path: Path, default_site_id: str | None = None) -> DetectorTa
             )
 
     required_roles = ("detector_id",) if default_site_id else ("detector_id", "site_id")
-    _warn_ignored(path, _visit_rows(path, DETECTOR_COLUMNS, required_roles, add_detector))
+    _warn_ignored(path, visit_rows(path, DETECTOR_COLUMNS, required_roles, add_detector))
     if not owners:
         raise InputError(f"{path} lists no detectors")
     site_detectors = defaultdict(list)
@@ -137,14 +137,14 @@ def read_links(path: Path, detector_ids: Container[str]) -> tuple[Link, ...]:
     """Read links.csv. Of repeated links the last one counts; self-loops carry no information."""
     distances: dict[tuple[str, str], float | None] = {}
 
-    def add_link(row: _Row) -> None:
+    def add_link(row: TableRow) -> None:
         ends = row.get_id("from_detector", detector_ids), row.get_id("to_detector", detector_ids)
         distances[ends] = None
         for role, factor in METERS_PER_UNIT.items():
             if role in row.cells and distances[ends] is None:
                 distances[ends] = factor * row.get_number(role, 0, MAX_DISTANCE_M / factor)
 
-    ignored_columns = _visit_rows(path, LINK_COLUMNS, ("from_detector", "to_detector"), add_link)
+    ignored_columns = visit_rows(path, LINK_COLUMNS, ("from_detector", "to_detector"), add_link)
     for name in ignored_columns if set(distances.values()) <= {None} else ():
         if re.match(f"{DISTANCE}|cost", name, re.IGNORECASE):
             raise InputError(
@@ -162,18 +162,19 @@ def read_links(path: Path, detector_ids: Container[str]) -> tuple[Link, ...]:
 def read_site_links(path: Path, site_ids: Container[str]) -> list[tuple[str, str]]:
     pairs = []
 
-    def add_pair(row: _Row) -> None:
+    def add_pair(row: TableRow) -> None:
         pairs.append((row.get_id("site_a", site_ids), row.get_id("site_b", site_ids)))
 
-    _visit_rows(path, {"site_a": "site_1", "site_b": "site_2"}, ("site_a", "site_b"), add_pair)
+    visit_rows(path, {"site_a": "site_1", "site_b": "site_2"}, ("site_a", "site_b"), add_pair)
     return pairs
 
 
-def _visit_rows(
+def visit_rows(
     path: Path,
     patterns: Mapping[str, str],
     required_roles: tuple[str, ...],
-    visit_row: Callable[[_Row], None],
+    visit_row: Callable[[TableRow], None],
+    required_number_roles: tuple[str, ...] = (),
 ) -> list[str]:
     """Call `visit_row` for each row, then raise all errors. Return the columns without a role."""
 
@@ -205,13 +206,14 @@ def _visit_rows(
         if matches:
             indexes[role] = matches[0]
     rows = list(table.iterate_rows())
-    number_indexes = [indexes[role] for role in indexes.keys() - {*required_roles, "name", "note"}]
+    number_roles = indexes.keys() - {*required_roles, "name", "note"} | {*required_number_roles}
+    number_indexes = [indexes[role] for role in number_roles]
     marks = find_decimal_marks(cells[index] for _, cells in rows for index in number_indexes)
     errors, header_score = [], min(score_header(table.columns), 2)
     role_pattern = re.compile("|".join([*patterns, *patterns.values()]))
     normalize_cell = cache(normalize_column_name)
     for line_number, cells in rows:
-        row = _Row(
+        row = TableRow(
             {}, min(marks) if len(marks) == 1 else None, table.delimiter == "," and not marks
         )
         names = tuple(map(normalize_cell, cells))

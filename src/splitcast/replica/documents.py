@@ -30,10 +30,12 @@ from splitcast.settings.annotations import (
     read_annotations,
 )
 from splitcast.settings.replica_settings import REGISTRY_FILE
+from splitcast.settings.routes import read_routes
 from splitcast.settings.site_configuration import (
     IDENTITY_FILE,
     LOCAL_SETTINGS,
     NEXT_IDENTITY_FILE,
+    ROUTES_FILE,
     SETTINGS_FILE,
     SOURCES_FILE,
     SUBSCRIPTION_FILE,
@@ -56,6 +58,7 @@ _VALIDATORS: dict[str, Callable[[Path], object]] = {  # each gets the directory
     IDENTITY_FILE: lambda directory: TlsIdentity(directory / IDENTITY_FILE, {}),
     NEXT_IDENTITY_FILE: lambda directory: TlsIdentity(directory / NEXT_IDENTITY_FILE, {}),
     CARD_FILE: lambda directory: read_card(directory / CARD_FILE),
+    ROUTES_FILE: read_routes,
     SOURCES_FILE: read_saved_descriptions,
     DETAILS_FILE: read_detector_details,
     SUBSCRIPTION_FILE: read_subscription,

@@ -20,7 +20,7 @@ class Variant:
     format: str
 
 
-_intern_variant = cache(Variant)  # there are 720
+_intern_variant = cache(Variant)  # their number is bounded
 DEFAULT_VARIANT = _intern_variant(HORIZONS_MIN, (), "json")
 _CHOICES = {
     b"horizons": ("horizon", tuple(map(str, HORIZONS_MIN))),

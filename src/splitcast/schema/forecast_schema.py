@@ -17,7 +17,7 @@ INCLUDED_FIELDS = {
     "speed": ["speed"],
     "congestion": ["congestion"],
 }
-Format = Literal["json", "csv", "geojson"]
+Format = Literal["json", "csv", "geojson", "datex2"]
 Values = dict[str, list[float | None]]
 
 
@@ -31,7 +31,8 @@ class Selection(Struct):
 
 class ForecastQuery(Selection):
     format: Annotated[
-        Format, describe("csv has a row per detector, and geojson a point feature")
+        Format,
+        describe("csv has a row per detector, geojson a point feature; datex2 is DATEX II 3"),
     ] = "json"
 
 

@@ -13,4 +13,5 @@ UNITS: dict[Quantity, tuple[str, ...]] = {
     "speed": ("km/h", "mph", "m/s", UNSPECIFIED_UNIT),
     "occupancy": ("fraction", "percent", UNSPECIFIED_UNIT),
 }
+METERS_PER_SECOND = {"km/h": 1 / 3.6, "mph": 0.44704, "m/s": 1.0}  # by unit of speed
 DECIMAL_COUNTS: dict[Quantity, int] = {"flow": 2, "speed": 2, "occupancy": 4}  # in the API

@@ -1,5 +1,6 @@
 """The region's time resolution and local calendar."""
 
+import math
 from datetime import date, datetime
 from zoneinfo import ZoneInfo
 
@@ -31,6 +32,13 @@ class _ZoneOffsets(dict[int, int]):
         return offset_s
 
 
+def compute_label_spans(interval_s: int) -> list[tuple[int, int]]:
+    """Return, in seconds from the origin, the start and end of what each horizon forecasts."""
+    round_rows = math.floor if interval_s < LABEL_S else math.ceil
+    ends_s = (round_rows(60 * horizon / interval_s) * interval_s for horizon in HORIZONS_MIN)
+    return [(end_s - max(1, LABEL_S // interval_s) * interval_s, end_s) for end_s in ends_s]
+
+
 class TimeGrid:
     """A row is one reading interval. A bin is the rows of one label.
 
@@ -42,11 +50,8 @@ class TimeGrid:
         self.interval_s = parameters.interval_s
         self.rows_per_bin = max(1, LABEL_S // self.interval_s)
         self.bin_s = self.rows_per_bin * self.interval_s
-        horizons_s = 60 * np.array(HORIZONS_MIN)
+        last_rows = np.array(compute_label_spans(self.interval_s))[:, 1] // self.interval_s - 1
         # Offsets from the origin of each label's rows [rows_per_bin, 3].
-        last_rows = (horizons_s - 1) // self.interval_s
-        if self.interval_s < LABEL_S:
-            last_rows = horizons_s // self.interval_s - 1
         self.label_rows = last_rows - np.arange(self.rows_per_bin)[:, None]
         self.label_ends_s = (last_rows + 1) * self.interval_s  # [3] offsets for read_means
         self._offsets_s = _ZoneOffsets(ZoneInfo(parameters.time_zone))

@@ -17,6 +17,7 @@ from splitcast.ipc.reconfiguration import (
     validate_startup_settings,
 )
 from splitcast.region.detector_details import read_detector_details
+from splitcast.settings.routes import read_routes
 from splitcast.settings.site_configuration import (
     LOCAL_SETTINGS,
     REPLICA_FILE,
@@ -73,7 +74,12 @@ class ConfigurationLoader:
 def load_documents(configuration: SiteConfiguration, errors: list[str]) -> SiteConfiguration:
     """Update `configuration.documents` from the valid files, and add the others to `errors`."""
     documents = dict(configuration.documents)
-    for read_file in (read_saved_descriptions, read_detector_details, read_subscription):
+    for read_file in (
+        read_saved_descriptions,
+        read_detector_details,
+        read_subscription,
+        read_routes,
+    ):
         with _collect_error(errors):
             documents[read_file] = read_file(configuration.directory)
     return dataclasses.replace(configuration, documents=documents)

@@ -23,10 +23,23 @@ from splitcast.ipc.forecast_content import Content
 from splitcast.ipc.shared_publication import ServedForecast
 from splitcast.region.manifest import Manifest
 from splitcast.schema.forecast_query import DEFAULT_VARIANT, Variant, resolve_detectors
-from splitcast.server.forecast_formats import LAYOUTS, Detectors, ResponseLayout
+from splitcast.server.datex_layout import DatexLayout
+from splitcast.server.forecast_formats import (
+    CsvLayout,
+    Detectors,
+    GeoJsonLayout,
+    JsonLayout,
+    ResponseLayout,
+)
 
 MIN_CACHED_VARIANTS, MAX_CACHED_VARIANTS = 4, 32
 MAX_CACHED_ENTRIES = 160_000  # of all variants together, within the two limits above
+LAYOUTS: dict[str, type[ResponseLayout]] = {
+    "json": JsonLayout,
+    "csv": CsvLayout,
+    "geojson": GeoJsonLayout,
+    "datex2": DatexLayout,
+}
 
 
 class Selection(NamedTuple):

@@ -94,7 +94,7 @@ class ForecastService:
                 summary="The current forecast, tagged with the steps that produced it",
                 query=forecast_schema.ForecastQuery,
                 response=forecast_schema.Forecast,
-                other_response_types=("text/csv", "application/geo+json"),
+                other_response_types=("text/csv", "application/geo+json", "application/xml"),
                 other_statuses={
                     304: "If-None-Match lists the ETag, so only the steps have changed. "
                     "They are in the headers Splitcast-Step and Splitcast-Neighbor-Steps",

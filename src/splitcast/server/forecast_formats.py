@@ -265,13 +265,6 @@ class GeoJsonLayout(ResponseLayout):
             self.entries[key] = orjson.dumps(feature)[:-2] + properties
 
 
-LAYOUTS: dict[str, type[ResponseLayout]] = {
-    "json": JsonLayout,
-    "csv": CsvLayout,
-    "geojson": GeoJsonLayout,
-}
-
-
 def _select_entries(entries: dict[bytes, bytes], keys: Collection[bytes] | None) -> Iterable[bytes]:
     return entries.values() if keys is None else map(entries.__getitem__, keys)
 

@@ -28,6 +28,7 @@ from splitcast.server.backend import ServingBackend
 from splitcast.server.forecast_endpoint import ForecastService
 from splitcast.server.forecast_stream import EventStream, StreamHub
 from splitcast.server.head_cache import HeadCache
+from splitcast.server.route_endpoints import ROUTE_PATH
 from splitcast.server.site_endpoints import LIVENESS_ENDPOINT
 from splitcast.server.static_files import build_not_found_error, read_static_response
 from splitcast.system.clocks import read_monotonic
@@ -163,6 +164,7 @@ class Router:
 
     def _find_methods(self, request: Request) -> dict[bytes, Endpoint]:
         path = b"/" if request.path.startswith(b"/dashboard/") else request.path
+        path = ROUTE_PATH.encode() if path.startswith(b"/v1/routes/") else path
         if (methods := self._routes.get(path)) is None:
             raise build_not_found_error(request.path)
         return methods

@@ -14,6 +14,12 @@ from splitcast.schema.descriptions import describe
 from splitcast.schema.forecast_schema import ReadinessQuery
 from splitcast.schema.status import SiteStatus
 from splitcast.server.backend import SiteBackend
+from splitcast.server.forecast_metrics import encode_forecast_metrics
+from splitcast.server.route_endpoints import (
+    NOT_SERVING,
+    answer_with_forecast,
+    build_route_endpoints,
+)
 
 
 class Probe(Struct):
@@ -56,6 +62,9 @@ def build_site_endpoints(
     def get_metrics(call: ServerCall) -> asyncio.Future[bytes]:
         return asyncio.create_task(build_metrics(backend.get_status()))
 
+    def get_forecast_metrics(call: ServerCall) -> asyncio.Future[bytes]:
+        return answer_with_forecast(backend, encode_forecast_metrics)
+
     def get_status(call: ServerCall) -> SiteStatus:
         return backend.get_status()
 
@@ -91,17 +100,27 @@ def build_site_endpoints(
         ),
         Endpoint(
             path="/v1/status",
-            permission="read",
+            permission="monitor",
             handler=get_status,
             summary="Training and neighbor state",
             response=SiteStatus,
         ),
         Endpoint(
             path="/metrics",
-            permission="read",
+            permission="monitor",
             handler=get_metrics,
             thread="server",
             summary="Prometheus metrics",
             other_response_types=("text/plain",),
         ),
+        Endpoint(
+            path="/metrics/forecasts",
+            permission="read",
+            handler=get_forecast_metrics,
+            thread="server",
+            summary="Forecasts, congestion probabilities and travel times as Prometheus gauges",
+            other_response_types=("text/plain",),
+            other_statuses={503: NOT_SERVING},
+        ),
+        *build_route_endpoints(backend),
     ]

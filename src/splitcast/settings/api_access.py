@@ -18,3 +18,4 @@ class NamedToken(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, 
     sha256: Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
     requests_per_s: Annotated[float, Meta(ge=0.001, le=1e6)]
     expires_at: Annotated[datetime, Meta(tz=True)] | None = None
+    monitoring_only: bool = False  # it gets only /v1/status and /metrics

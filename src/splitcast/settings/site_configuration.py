@@ -38,6 +38,7 @@ API_KEY_FILE = "api-key.pem"
 PENDING_API_KEY_FILE = "api-key.pending-{}.pem"  # with a digest of its certificate
 REPLICA_FILE = "replica.toml"
 LISTEN_FILE = "listen.toml"  # has a replica's LOCAL_SETTINGS
+ROUTES_FILE = "routes.toml"
 SOURCES_FILE = "sources.toml"
 SUBSCRIPTION_FILE = "membership.toml"
 STATE_DIRECTORY = "state"
@@ -51,6 +52,7 @@ CONFIGURATION_FILES = (
     API_KEY_FILE,
     REPLICA_FILE,
     LISTEN_FILE,
+    ROUTES_FILE,
     SOURCES_FILE,
     DETAILS_FILE,
     SUBSCRIPTION_FILE,

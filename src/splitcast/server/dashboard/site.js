@@ -10,6 +10,7 @@ import { findFeedStop, renderHealth } from "./health.js";
 import { describeCongestion, formatDeviation, listOtherFlags, Overview } from "./overview.js";
 import { renderProblems } from "./problems.js";
 import { RoadMap } from "./road_map.js";
+import { renderRoutes } from "./routes.js";
 import {
   downloadFile,
   getPageState,
@@ -21,7 +22,7 @@ import {
 import { describeFlag } from "./terms.js";
 
 const POLL_PERIOD_MS = 1500;
-const SLOW_POLL_PERIOD_MS = 15_000; // of the detector list, the annotations and the gain report
+const SLOW_POLL_PERIOD_MS = 15_000; // of the detectors, annotations, routes and gain report
 
 // What the components render. `site` is the body of /v1/detectors.
 const view = {
@@ -157,6 +158,10 @@ async function refreshAnnotations() {
 }
 
 async function refreshSlowParts() {
+  requestJson("v1/routes").then(
+    ({ routes }) => renderRoutes(routes),
+    () => renderRoutes([]), // outdated travel times must not look current
+  );
   const { flagged_since: flaggedSince, ...site } = await requestJson("v1/detectors");
   view.flaggedSince = flaggedSince;
   if (JSON.stringify(site) !== JSON.stringify(view.site)) replaceSite(site);

@@ -1,0 +1,212 @@
+"""GET /v1/routes and /v1/routes/ROUTE_ID: travel times from the forecast that is served."""
+
+import asyncio
+import math
+from collections.abc import Callable, Iterable
+from datetime import UTC, datetime
+from functools import cache, lru_cache
+from http import HTTPStatus
+from itertools import compress
+from typing import Annotated, Any
+from urllib.parse import unquote
+
+import numpy as np
+from msgspec import Struct, defstruct, json
+from msgspec.structs import asdict, fields
+
+from splitcast.http.endpoint import Endpoint, Retry, ServerCall
+from splitcast.http.responses import RETRY_HEADER, HttpError, encode_error_response, encode_response
+from splitcast.ipc.forecast_content import decode_block, decode_detector_table
+from splitcast.ipc.shared_publication import ServedForecast
+from splitcast.schema.descriptions import describe
+from splitcast.schema.forecast import PROBABILITY_DECIMAL_COUNT
+from splitcast.schema.forecast_schema import Horizon, Mode
+from splitcast.schema.quantities import DECIMAL_COUNTS, HORIZONS_MIN
+from splitcast.schema.time_grid import compute_label_spans
+from splitcast.server.backend import ServingBackend
+from splitcast.server.travel_times import (
+    LOWER_COEFFICIENTS,
+    UPPER_COEFFICIENTS,
+    compute_travel_times,
+)
+from splitcast.settings.routes import Route, read_routes
+from splitcast.settings.site_configuration import SiteConfiguration
+
+ROUTE_PATH = "/v1/routes/{route_id}"
+NOT_SERVING = "The site is recovering and serves no forecasts"
+
+Seconds = list[float | None]
+
+
+class RouteTimes(Struct, kw_only=True):
+    route_id: Annotated[str, describe("As in the file of `site routes`")]
+    length_m: Annotated[float, describe("The sum of the route's segments")]
+    travel_time_s: Annotated[
+        Seconds, describe("By horizon, for a departure in the minutes that it forecasts")
+    ]
+    lower: Annotated[Seconds, describe("The start of an 80% interval")]
+    upper: Annotated[Seconds, describe("The end of an 80% interval")]
+    missing_detectors: Annotated[
+        list[str], describe("They have no speed. If they cover over half, the times are null")
+    ]
+
+
+class _Tags(Struct, kw_only=True):
+    site_id: Annotated[str, describe("The site that answers")]
+    step: Annotated[int, describe("The saved step whose weights produced the forecast")]
+    mode: Annotated[Mode, describe("Whether all, some or none of the neighbors were used")]
+    neighbor_steps: Annotated[dict[str, int], describe("The step of each embedding that was used")]
+    missing_neighbors: Annotated[list[str], describe("Neighbors that were not used")]
+    origin: Annotated[datetime, describe("The end of the newest complete interval")]
+    latest_reading: Annotated[datetime | None, describe("The start of the newest reading")]
+    horizons_min: Annotated[list[Horizon], describe("The horizon of each value, in minutes")]
+
+
+class RouteList(_Tags, kw_only=True):
+    routes: Annotated[list[RouteTimes], describe("All routes of the site")]
+
+
+RouteForecast = defstruct(
+    "RouteForecast",
+    [(field.name, field.type) for field in fields(RouteTimes)],
+    bases=(_Tags,),
+    kw_only=True,
+)
+
+
+class RouteCalculator:
+    """Computes routes from one forecast. It decodes only the blocks that they pass."""
+
+    def __init__(self, configuration: SiteConfiguration, forecast: ServedForecast) -> None:
+        self.routes: dict[str, Route] = configuration.documents.get(read_routes, {})
+        self._configuration, self._content = configuration, forecast.content
+        self._positions = _index_detectors(forecast.content.detectors) if self.routes else {}
+        self._horizon_times_s = [
+            sum(span) / 2 for span in compute_label_spans(forecast.content.summary.interval_s)
+        ]
+        self._decode_block = cache(lambda index: decode_block(self._content.blocks[index]))
+
+    def compute_route(self, route_id: str) -> RouteTimes:
+        segments, aliases = self.routes[route_id], self._configuration.history_aliases
+        speed_name = "values" if self._content.summary.target == "speed" else "speed"
+        speeds, congestion = np.full((2, len(segments), len(HORIZONS_MIN)), np.nan)
+        for index, segment in enumerate(segments):
+            detector_id = aliases.get(segment.detector_id, segment.detector_id)
+            if position := self._positions.get(detector_id):
+                block = self._decode_block(position[0])
+                for name, target in ((speed_name, speeds), ("congestion", congestion)):
+                    if (values := block.get_array(name)) is not None:
+                        target[index] = values[position[1]]
+        lengths_m = np.array([segment.length_m for segment in segments])
+        # A read token must get no more digits than /v1/forecast has.
+        times = compute_travel_times(
+            lengths_m,
+            speeds.round(DECIMAL_COUNTS["speed"]),
+            self._configuration.manifest.parameters.get_speed_unit(),
+            congestion.round(PROBABILITY_DECIMAL_COUNT),
+            self._horizon_times_s,
+        )
+        is_missing = np.isnan(speeds).any(axis=1)
+        return RouteTimes(
+            route_id=route_id,
+            length_m=round(float(lengths_m.sum()), 1),
+            travel_time_s=_format_seconds(times.seconds),
+            lower=_format_seconds(times.compute_bound(LOWER_COEFFICIENTS)),
+            upper=_format_seconds(times.compute_bound(UPPER_COEFFICIENTS)),
+            missing_detectors=[item.detector_id for item in compress(segments, is_missing)],
+        )
+
+
+def answer_with_forecast(
+    backend: ServingBackend, encode_reply: Callable[[SiteConfiguration, ServedForecast], bytes]
+) -> asyncio.Future[bytes]:
+    """Call `encode_reply` on a thread, with the forecast that is valid when it starts."""
+
+    async def build_reply() -> bytes:
+        while (forecast := backend.get_forecast()) is None:
+            if (future := backend.wait_for_forecast()) is None:
+                return encode_error_response(_build_unavailable_error())
+            await asyncio.shield(future)
+        return await asyncio.to_thread(encode_reply, backend.configuration, forecast)
+
+    return asyncio.create_task(build_reply())
+
+
+def build_route_endpoints(backend: ServingBackend) -> list[Endpoint]:
+    def get_route(call: ServerCall) -> Struct | Retry:
+        route_id = unquote(call.request.path.split(b"/", 3)[3])
+        if route_id not in backend.configuration.documents.get(read_routes, {}):
+            message = f"there is no route {route_id!r:.100}; load it with `splitcast site routes`"
+            raise HttpError(HTTPStatus.NOT_FOUND, message)
+        if (forecast := backend.get_forecast()) is None:
+            if (future := backend.wait_for_forecast()) is None:
+                raise _build_unavailable_error()
+            return Retry(future)
+        times = RouteCalculator(backend.configuration, forecast).compute_route(route_id)
+        return RouteForecast(**_list_tags(forecast), **asdict(times))
+
+    def list_routes(call: ServerCall) -> asyncio.Future[bytes]:
+        return answer_with_forecast(backend, _encode_routes)
+
+    return [
+        Endpoint(
+            path="/v1/routes",
+            permission="read",
+            handler=list_routes,
+            thread="server",
+            summary="The travel times of all routes",
+            response=RouteList,
+            other_statuses={503: NOT_SERVING},
+        ),
+        Endpoint(
+            path=ROUTE_PATH,
+            permission="read",
+            handler=get_route,
+            summary="The travel times of one route",
+            response=RouteForecast,
+            other_statuses={404: "The site has no such route", 503: NOT_SERVING},
+        ),
+    ]
+
+
+def _encode_routes(configuration: SiteConfiguration, forecast: ServedForecast) -> bytes:
+    calculator = RouteCalculator(configuration, forecast)
+    routes = list(map(calculator.compute_route, calculator.routes))
+    return encode_response(json.encode(RouteList(**_list_tags(forecast), routes=routes)))
+
+
+def _list_tags(forecast: ServedForecast) -> dict[str, Any]:
+    summary = forecast.content.summary
+    latest_reading = summary.latest_reading
+    return {
+        "site_id": summary.site_id,
+        "step": forecast.step,
+        "mode": summary.mode,
+        "neighbor_steps": forecast.neighbor_steps,
+        "missing_neighbors": summary.missing_neighbors,
+        "origin": datetime.fromtimestamp(summary.origin, UTC),
+        "latest_reading": None
+        if latest_reading is None
+        else datetime.fromtimestamp(latest_reading, UTC),
+        "horizons_min": HORIZONS_MIN,
+    }
+
+
+@lru_cache(1)
+def _index_detectors(encoded_table: bytes) -> dict[str, tuple[int, int]]:
+    """Return each detector's block, and its row in that block."""
+    table = decode_detector_table(encoded_table)
+    return {
+        table.ids[index]: (block, row)
+        for block, indexes in enumerate(table.list_block_rows())
+        for row, index in enumerate(indexes.tolist())
+    }
+
+
+def _format_seconds(values: Iterable[float]) -> Seconds:
+    return [None if math.isnan(value) else round(float(value), 1) for value in values]
+
+
+def _build_unavailable_error() -> HttpError:
+    message = "the site is not serving forecasts; /v1/status has the cause"
+    return HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)

@@ -1,0 +1,182 @@
+"""Travel times, forecast gauges and the monitoring token, through the API and the dashboard."""
+
+import json
+import re
+import shutil
+import subprocess
+from dataclasses import replace
+from hashlib import sha256
+from pathlib import Path
+from urllib.parse import quote
+
+import numpy as np
+import pytest
+from playwright.sync_api import expect
+from prometheus_client.parser import text_string_to_metric_families
+
+from splitcast.server.travel_times import compute_travel_times
+from splitcast.settings.api_access import NamedToken
+from splitcast.settings.routes import Segment, read_routes
+from tests.support.api import DETECTOR_IDS, READ_TOKEN, build_forecast, encode_request
+from tests.support.browser import open_page
+from tests.support.dashboard import MARKUP, prepare_site
+from tests.support.readings import create_sites
+from tests.support.restore import invoke_site_command
+
+DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
+HORIZON_TIMES_S = [750.0, 1650.0, 3450.0]
+ROUTE_ID = f"A2/{MARKUP}"
+needs_promtool = pytest.mark.skipif(not shutil.which("promtool"), reason="needs prometheus")
+
+
+def compute_seconds(lengths_m, speeds, unit="m/s"):
+    speeds = np.array(speeds, float)
+    times = compute_travel_times(
+        np.array(lengths_m, float), speeds, unit, speeds * 0, HORIZON_TIMES_S
+    )
+    return times.seconds.tolist()
+
+
+def publish_routes(api, speed=72, congestion=0.0):
+    routes = {
+        ROUTE_ID: (Segment("a", 1000), Segment("b", 5000)),
+        "retired": (Segment("a", 1000), Segment("gone", 2000)),
+    }
+    backend = api.backend
+    backend.configuration = replace(backend.configuration, documents={read_routes: routes})
+    arrays = {"speed": speed, "congestion": congestion}
+    backend.forecast = build_forecast(
+        **{x: np.full((3, 3), y, np.float32) for x, y in arrays.items()}
+    )
+
+
+def scrape_samples(api, path="/metrics/forecasts"):
+    text = api.send_request(encode_request(path)).body.decode()
+    return [sample for family in text_string_to_metric_families(text) for sample in family.samples]
+
+
+def test_vehicle_meets_the_speeds_of_the_time_at_which_it_arrives():
+    # The first segment takes 900 s. The second one's pace is then that of the next horizon.
+    seconds = compute_seconds([9000, 1000], [[10, 10, 10], [20, 5, 10]])
+    assert seconds == pytest.approx([900 + 200, 900 + 150, 900 + 100])
+
+
+def test_segment_without_a_speed_gets_the_pace_of_its_neighbors():
+    speeds = [[10] * 3, [np.nan] * 3, [5] * 3]
+    assert compute_seconds([100, 100, 100], speeds) == pytest.approx([10 + 15 + 20] * 3)
+    assert np.isnan(compute_seconds([100, 201, 100], speeds)).all()
+
+
+def test_speed_unit_is_converted_and_a_standstill_is_finite():
+    assert compute_seconds([1609.344], [[60, 30, 0]], "mph") == pytest.approx([60, 120, 1609.344])
+    assert np.isnan(compute_seconds([100], [[60] * 3], "unspecified")).all()
+
+
+def test_route_has_the_tags_of_the_forecast(api):
+    publish_routes(api)
+    route = api.send_request(encode_request(f"/v1/routes/{quote(ROUTE_ID)}")).parse_json()
+    forecast = api.send_request(encode_request()).parse_json()
+    for name in ("site_id", "step", "mode", "neighbor_steps", "missing_neighbors", "origin"):
+        assert route[name] == forecast[name]
+    assert route["travel_time_s"] == [300] * 3
+    assert route["lower"][0] < 300 < route["upper"][0]
+    publish_routes(api, congestion=0.5)
+    uncertain, retired = api.send_request(encode_request("/v1/routes")).parse_json()["routes"]
+    assert uncertain["lower"][0] < route["lower"][0] and uncertain["upper"][0] > route["upper"][0]
+    assert (retired["upper"], retired["missing_detectors"]) == ([None] * 3, ["gone"])
+    assert api.send_request(encode_request("/v1/routes/other")).status == 404
+    api.backend.forecast = None
+    for path in ("/v1/routes/retired", "/v1/routes", "/metrics/forecasts"):
+        assert api.send_request(encode_request(path)).status == 503
+
+
+def test_gauges_equal_the_json_values(api):
+    publish_routes(api, congestion=0.25)
+    forecast = api.send_request(
+        encode_request("/v1/forecast?include=speed,congestion")
+    ).parse_json()
+    series = {}
+    for name, labels, value, *_ in scrape_samples(api):
+        if key := labels.get("detector") or labels.get("route"):
+            series.setdefault(name.removeprefix("splitcast_"), {}).setdefault(key, []).append(value)
+    assert series["forecast_flow"] == forecast["forecasts"]
+    assert series["forecast_speed"] == forecast["speed"]
+    assert series["congestion_probability"] == dict.fromkeys(DETECTOR_IDS, [0.25] * 3)
+    assert series["route_travel_time_seconds"] == {ROUTE_ID: [300] * 3}
+
+
+def test_monitoring_token_gets_only_the_status_and_the_metrics(api):
+    token = "monitoring-token-0123456789"
+    digest = sha256(token.encode()).hexdigest()
+    named = NamedToken(sha256=digest, requests_per_s=1000, monitoring_only=True)
+    api.backend.update_settings(named_tokens={"prometheus": named})
+    api.reload_server()
+    paths = api.send_request(encode_request("/openapi.json")).parse_json()["paths"]
+    api.send_request(encode_request())  # a cached request must not admit another token
+    admitted = {
+        path
+        for path, operations in paths.items()
+        for method in operations
+        if api.send_request(encode_request(path, method.upper(), token)).status != 403
+    }
+    assert admitted == {"/v1/status", "/metrics", "/healthz", "/readyz"}
+
+
+def test_routes_are_loaded_from_a_table_or_not_at_all(tmp_path):
+    site, path = create_sites(tmp_path) / "north", tmp_path / "routes.csv"
+    path.write_text("Route ID;Detector;Length (m)\nA2;b;1.200,5\nA2;a;300,5\n")
+    assert invoke_site_command("routes", site, path).output == "A2: 2 detectors, 1.5 km\n"
+    path.write_text("route_id,detector_id,length_m\nA2,c,100\nA2,a,-1\n")
+    with pytest.raises(Exception, match=r"(?s)line 2: detector_id 'c'.*line 3: length_m is -1"):
+        invoke_site_command("routes", site, path)
+    assert read_routes(site) == {"A2": (Segment("b", 1200.5), Segment("a", 300.5))}
+
+
+@needs_promtool
+def test_example_alerts_fire_on_the_served_gauges(api, tmp_path):
+    def scrape_series(speed, congestion):
+        publish_routes(api, speed, congestion)
+        return {
+            f"{name}{{{','.join(f'{x}={json.dumps(y)}' for x, y in labels.items())}}}": value
+            for name, labels, value, *_ in scrape_samples(api)
+        }
+
+    free, congested = scrape_series(72, 0.1), scrape_series(30, 0.8)
+    series = [{"series": x, "values": f"{free[x]}x60 {congested[x]}x10"} for x in free]
+    counts = {"CongestionExpected": 3, "RouteDelayExpected": 1}
+    samples = [{"labels": f'{{alertname="{x}"}}', "value": y} for x, y in counts.items()]
+    expression = 'count by (alertname) (ALERTS{alertstate="firing"})'
+    checks = [
+        {"expr": expression, "eval_time": time, "exp_samples": expected}
+        for time, expected in (("59m", []), ("66m", samples))
+    ]
+    test = {"interval": "1m", "input_series": series, "promql_expr_test": checks}
+    rule_files = [str(DEPLOY_DIRECTORY / "forecast_alerts.yml")]
+    (path := tmp_path / "test.json").write_text(
+        json.dumps({"rule_files": rule_files, "tests": [test]})
+    )
+    result = subprocess.run(["promtool", "test", "rules", path], capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
+def test_grafana_dashboard_uses_only_served_metrics(api):
+    publish_routes(api)
+    paths = "/metrics", "/metrics/forecasts"
+    texts = (api.send_request(encode_request(path)).body.decode() for path in paths)
+    served = set(re.findall(r"# TYPE (\w+)", "".join(texts)))
+    used = set(re.findall(r"splitcast_\w+", (DEPLOY_DIRECTORY / "grafana.json").read_text()))
+    assert used and used <= served
+
+
+def test_dashboard_lists_the_routes(api):
+    url = prepare_site(api)
+    with open_page() as page:
+        page.goto(f"{url}#token={READ_TOKEN}")
+        expect(page.locator("#detectors tr")).to_have_count(3)
+        expect(page.locator("#route-section")).to_be_hidden()
+        publish_routes(api, congestion=0.1)
+        page.reload()
+        rows = page.locator("#routes tr")
+        expect(rows.locator("th")).to_have_text([ROUTE_ID, "retired no speed at 1 detector"])
+        expect(rows.first.locator("td")).to_have_text(["6.0 km", *[re.compile(r"^5\.0 4\.")] * 3])
+        expect(rows.last.locator("td").last).to_have_text("\N{EN DASH}")
