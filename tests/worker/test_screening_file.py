@@ -147,6 +147,20 @@ def test_closure_that_cannot_apply_is_reported(tmp_path, detector_id, end, probl
     assert [item.code for item in problems] == ["annotations_rejected"] * problem_count
 
 
+def test_blocks_that_are_not_loaded_are_reported_and_keep_the_file(tmp_path):
+    save_screening_file(tmp_path)
+    content, problems = (tmp_path / SCREENING_FILE).read_bytes(), []
+    history = SiteHistory(PARAMETERS, "abcd", partition=[("a",), ("b", "c", "d")])
+    history.blocks[1].is_loaded = False
+    add_flows(history, NOON, generate_flows()[: 2 * 288])
+    with closing(ReadingStore(tmp_path, PARAMETERS.interval_s)) as store:
+        monitor = ScreeningMonitor(tmp_path, ScreeningFile(tmp_path, store), lambda: history)
+        monitor.observe_history(NOON)
+    monitor.extend_status(SimpleNamespace(add_problems=problems.extend))
+    assert (problems[0].code, problems[0].message[:11]) == ("history_loading", "3 detectors")
+    assert (tmp_path / SCREENING_FILE).read_bytes() == content
+
+
 def test_damaged_file_of_a_former_version_is_ignored(tmp_path):
     content = bytearray(read_former_file(5))
     content[-20] ^= 1

@@ -13,3 +13,10 @@ def test_detector_whose_history_is_loading_is_not_unknown(api, detector_id, stat
     body = json.dumps(closure).encode()
     request = encode_request("/v1/annotations", "POST", OPERATOR_TOKEN, body=body)
     assert api.send_request(request).status == status
+
+
+def test_level_is_not_confirmed_before_its_readings_are_loaded(api):
+    api.backend.history.blocks[0].is_loaded = False
+    body = json.dumps({"kind": "confirmed_level", "detectors": DETECTOR_IDS[:1]}).encode()
+    request = encode_request("/v1/annotations", "POST", OPERATOR_TOKEN, body=body)
+    assert api.send_request(request).status == 503

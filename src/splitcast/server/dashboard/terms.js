@@ -86,6 +86,7 @@ export const PROBLEM_FLAGS = {
 const PROBLEM_ADVICE = {
   wrong_scale:
     "Forecasts ignore those readings. Check the feed's unit and period. Send wrong readings again, and confirm the level if they are right.",
+  history_loading: "Nothing is needed. The remaining detectors get forecasts within a few minutes.",
   readings_masked:
     "Forecasts ignore those readings, and each detector's chart shades them. Nothing is needed unless a detector stays flagged.",
   rows_rejected:

@@ -92,7 +92,8 @@ def verify_pages(descriptor: int, meta: np.void, value_limit: int | None) -> Non
     """Check both trees of the commit `meta`, and that each page is used or free exactly once.
 
     Each large value costs one read, so only the headers of the last `value_limit` are checked.
-    Their last MAX_PREFETCH_BYTES are loaded into the page cache, which LMDB would do page by page.
+    Those values are also loaded into the page cache, which LMDB would do one page at a time; with a
+    `value_limit`, only their last MAX_PREFETCH_BYTES.
     """
     _verify_trees(_PageReader(descriptor, int(meta["free"]["page_size"])), meta, value_limit)
 
@@ -115,7 +116,8 @@ def _verify_trees(pages: "_PageReader", meta: np.void, value_limit: int | None) 
         # A value that shrinks within one transaction keeps its pages, as only its header shows.
         is_exact = counts.sum() == meta["main"]["page_counts"][2]
         checked = slice(-value_limit if value_limit and is_exact else 0, None)
-        is_prefetched = counts[checked][::-1].cumsum()[::-1] * pages.page_size <= MAX_PREFETCH_BYTES
+        sizes_to_end = counts[checked][::-1].cumsum()[::-1] * pages.page_size
+        is_prefetched = (sizes_to_end <= MAX_PREFETCH_BYTES) | (value_limit is None)
         pages.prefetch_pages(numbers[checked], np.where(is_prefetched, counts[checked], 1))
         actual_counts = pages.read_overflow_counts(numbers[checked])
         _require(actual_counts >= counts[checked], "has an invalid overflow page")

@@ -40,6 +40,9 @@ def add_annotation(call: Call) -> Annotation:
     if set(request.detectors).intersection(own_ids).difference(history.detector_ids):
         message = "the history of a new detector is not loaded yet; repeat the request"
         raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
+    if request.kind == "confirmed_level" and not all(block.is_loaded for block in history.blocks):
+        message = "the site is still screening its history; repeat the request"
+        raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
     annotation, transform = plan_annotation(request, history)
     call.backend.update_file(ANNOTATIONS_FILE, transform)
     return find_annotation(list_annotations(call).annotations, annotation) or annotation

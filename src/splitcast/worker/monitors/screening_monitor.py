@@ -78,7 +78,11 @@ class ScreeningMonitor:
             last_time = format_timestamp(report.last_wrong_scale_time)
             message = f"the whole site's readings were in a wrong unit until {last_time}"
             yield Problem("wrong_scale", "info", message, "send that period again, if you can")
-        yield from list_period_problems(self._get_history())
+        history = self._get_history()
+        if count := sum(len(block.detector_ids) for block in history.blocks if not block.is_loaded):
+            message = f"{count:,} detectors have no forecast until their history is screened"
+            yield Problem("history_loading", "info", message, "wait; each block takes about 3 s")
+        yield from list_period_problems(history)
         if counts := [f"{n:,} as {cause}" for cause, n in report.masked_counts.items() if n]:
             message = f"readings of the last 24 hours are masked: {', '.join(counts)}"
             yield Problem("readings_masked", "info", message, "the dashboard marks their spans")
