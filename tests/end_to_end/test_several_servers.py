@@ -135,10 +135,11 @@ def assert_revocation_holds(site, *replicas):
         assert last_acceptance_time < min(revocation_time, refusal_time)
 
 
-def count_responses(client):
+def count_responses(client, status):
     metrics = client.send_request("/metrics").body.decode()
     assert f"splitcast_servers {SERVER_COUNT}.0" in metrics
-    return float(re.search(r'http_responses_total{code="200"} (\S+)', metrics)[1])
+    match = re.search(rf'http_responses_total{{code="{status}"}} (\S+)', metrics)
+    return float(match[1]) if match else 0
 
 
 def test_every_server_stores_posts_answers_queries_and_is_counted(running_site, clients):
@@ -155,10 +156,9 @@ def test_every_server_stores_posts_answers_queries_and_is_counted(running_site, 
         for path in ("/openapi.json", "/", "/dashboard/site.js"):
             assert client.send_request(path).body == clients[0].send_request(path).body
         assert client.send_request("/v1/status").json()["open_connections"] >= SERVER_COUNT
-    first_count = count_responses(clients[1])
     for client in 5 * clients:
-        assert client.send_request("/v1/forecast").status == 200
-    assert count_responses(clients[2]) == first_count + 1 + 5 * SERVER_COUNT
+        assert client.send_request("/v1/forecast?detectors=unknown").status == 400
+    wait_until(lambda: count_responses(clients[1], 400) == 5 * SERVER_COUNT)
 
 
 def test_revoked_token_and_rate_limit_hold_across_the_servers(running_site, clients):
@@ -171,7 +171,8 @@ def test_revoked_token_and_rate_limit_hold_across_the_servers(running_site, clie
 
 def test_killed_server_fails_only_its_connections_and_is_replaced(running_site, clients, stack):
     *survivors, victim = clients
-    first_count = count_responses(victim)
+    assert victim.send_request("/absent").status == 404
+    wait_until(lambda: count_responses(victim, 404) == 1)
     with poll_servers(survivors) as answers:
         victim.process.kill()
         with pytest.raises(OSError):
@@ -182,7 +183,7 @@ def test_killed_server_fails_only_its_connections_and_is_replaced(running_site, 
             wait_for_new_steps(later_answers, 2)
     assert {response.status for *_, response in answers + later_answers} == {200}
     assert_steps_never_decrease(answers + later_answers)
-    assert count_responses(survivors[0]) > first_count
+    assert count_responses(survivors[0], 404) == 1
 
 
 def test_paused_main_server_stores_no_post_that_its_client_has_given_up(running_site, clients):

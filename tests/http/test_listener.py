@@ -73,8 +73,8 @@ def test_full_site_refuses_new_clients_before_their_handshakes(start_api, monkey
     assert [client.send_request(encode_request()).status for client in clients] == [200] * 7
     assert [api.send_request(encode_post()).status for _ in range(2)] == [200, 200]
     for _ in range(20):
-        with pytest.raises((ConnectionError, ssl.SSLEOFError)):
-            api.connect()
+        with pytest.raises(OSError):
+            api.connect().socket.sendall(encode_request())
     assert api.server.counters.aborts_by_reason["refused"] == 20
     assert [client.send_request(encode_request()).status for client in clients] == [200] * 7
 

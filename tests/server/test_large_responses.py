@@ -1,12 +1,14 @@
 import csv
 import dataclasses
 import json
+import select
 
 import numpy as np
 import pytest
 
 from splitcast.http import large_response
 from splitcast.server import forecast_endpoint
+from splitcast.server.forecast_formats import ResponseLayout
 from tests.support.api import build_forecast, build_large_forecast, encode_request
 from tests.support.cluster import wait_until
 from tests.support.forecasts import build_block_forecast, change_forecast
@@ -36,23 +38,25 @@ def test_response_above_the_memory_limit_arrives_whole(large_api, headers):
         )
 
 
-def test_subset_is_answered_while_the_whole_site_is_rendered(large_api):
+def test_subset_is_answered_while_the_whole_site_is_rendered(large_api, monkeypatch):
     whole, subset = large_api.connect(), large_api.connect()
     request = encode_request(f"/v1/forecast?detectors={large_api.backend.forecast.detector_ids[0]}")
     assert subset.send_request(request).status == 200
-    stale_counts, get_forecast = [], large_api.backend.get_forecast
+    (connection,), poller = large_api.server.limiter._admitted, select.poll()
+    poller.register(connection._descriptor, select.POLLIN)
+    response_counts, render_block = [], ResponseLayout.render_block
 
-    def observe_request():
-        layouts = large_api.server.router._forecasts._rendering_tasks
-        stale_counts.extend(len(layout.stale_blocks) for layout in layouts)
-        if not layouts and not stale_counts:
+    def observe_block(layout, index):
+        if not response_counts:
             subset.socket.sendall(request)
-        return get_forecast()
+            wait_until(lambda: poller.poll(0))  # it has arrived
+        response_counts.append(large_api.server.counters.get_response_count())
+        render_block(layout, index)
 
-    large_api.backend.get_forecast = observe_request
+    monkeypatch.setattr(ResponseLayout, "render_block", observe_block)
     assert len(whole.send_request(encode_request()).parse_json()["forecasts"]) == 5000
     assert subset.read_response().status == 200
-    assert stale_counts[0] > 50
+    assert (len(response_counts), response_counts[0], response_counts[-1]) == (99, 1, 2)
 
 
 def test_stream_gets_no_event_for_another_block(large_api):
