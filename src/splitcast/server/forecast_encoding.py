@@ -7,9 +7,9 @@ subsets of detectors are not cached, so memory does not depend on the number of 
 import json
 import random
 from collections.abc import Collection
-from typing import NamedTuple
 
 import orjson
+from msgspec import Struct
 from xxhash import xxh3_64_intdigest
 
 from splitcast.http.large_response import (
@@ -42,7 +42,7 @@ LAYOUTS: dict[str, type[ResponseLayout]] = {
 }
 
 
-class Selection(NamedTuple):
+class Selection(Struct, gc=False):
     """The detectors of a query."""
 
     detectors: Detectors  # for which the other fields are valid
@@ -59,6 +59,7 @@ class ForecastEncoder:
         self._layouts: dict[Variant, ResponseLayout] = {}
         self._content: Content | None = None  # it is everything but the numbers of the steps
         self._site_rows: dict[Variant, Rows] = {}
+        self._site_responses: dict[Variant, bytes] = {}  # of this step, unless they are large
         self.forecast: ServedForecast | None = None
 
     def set_forecast(self, forecast: ServedForecast) -> None:
@@ -68,15 +69,19 @@ class ForecastEncoder:
             fields = self._tag_fields
             fields["step"], fields["neighbor_steps"] = forecast.step, forecast.neighbor_steps
             self.forecast, self.tags = forecast, orjson.dumps(fields)[:-1]
+            self._site_responses.clear()
 
     def select_detectors(self, detectors: bytes | None) -> Selection:
         """`detectors` is the percent-encoded list of a query, or None for all."""
         if detectors is None:
-            return Selection(self.detectors, None, range(len(self.block_digests)))
+            return self._site_selection
         keys, blocks_by_key = dict.fromkeys(detectors.split(b",")), self.detectors.blocks_by_key
-        if not keys.keys() <= blocks_by_key.keys():
+        try:
+            blocks = set(map(blocks_by_key.__getitem__, keys))
+        except KeyError:
             keys = resolve_detectors(keys, blocks_by_key)
-        return Selection(self.detectors, keys, set(map(blocks_by_key.__getitem__, keys)))
+            blocks = set(map(blocks_by_key.__getitem__, keys))
+        return Selection(self.detectors, keys, blocks)
 
     def get_layout(self, variant: Variant) -> ResponseLayout:
         assert self._content is not None
@@ -90,30 +95,40 @@ class ForecastEncoder:
     def encode_response(
         self, selection: Selection, variant: Variant = DEFAULT_VARIANT
     ) -> bytes | LargeResponse:
+        if selection.keys is None and (response := self._site_responses.get(variant)):
+            return response
         assert self.forecast is not None
         layout = self.get_layout(variant)
-        rows = self.get_rows(selection, variant)
-        prefix, separator, suffix = layout.build_frame(self.forecast, self.tags)
-        length = len(prefix) + rows.byte_count + len(separator) * (len(rows) - 1) + len(suffix)
-        if length < MIN_LARGE_BYTES:
-            return layout.head_template % (length, prefix + separator.join(rows) + suffix)
-        chunks = generate_chunks(prefix, rows, separator, suffix)
-        return LargeResponse(layout.head_template % (length, b""), chunks)
-
-    def get_rows(self, selection: Selection, variant: Variant) -> Rows:
-        """Return the part of a body that does not depend on the steps."""
-        if selection.keys is None and (rows := self._site_rows.get(variant)):
-            return rows
-        layout = self.get_layout(variant)
-        layout.render_blocks(selection.blocks)
-        rows = self._row_store.add_rows(layout.encode_rows(selection.keys))
         if selection.keys is None:
-            self._site_rows[variant] = rows
+            rows: list[bytes] = self.get_site_rows(variant)
+        else:
+            layout.render_blocks(selection.blocks)
+            rows = layout.encode_rows(selection.keys)
+        prefix, separator, suffix = layout.build_frame(self.forecast, self.tags)
+        row_bytes = rows.byte_count if isinstance(rows, Rows) else sum(map(len, rows))
+        length = len(prefix) + row_bytes + len(separator) * (len(rows) - 1) + len(suffix)
+        if length >= MIN_LARGE_BYTES:
+            rows = rows if isinstance(rows, Rows) else self._row_store.add_rows(rows)
+            chunks = generate_chunks(prefix, rows, separator, suffix)
+            return LargeResponse(layout.head_template % (length, b""), chunks)
+        response = layout.head_template % (length, prefix + separator.join(rows) + suffix)
+        if selection.keys is None:
+            self._site_responses[variant] = response
+        return response
+
+    def get_site_rows(self, variant: Variant) -> Rows:
+        """Return the part of the whole site's body that does not depend on the steps."""
+        if not (rows := self._site_rows.get(variant)):
+            (layout := self.get_layout(variant)).render_blocks(self._site_selection.blocks)
+            rows = self._site_rows[variant] = self._row_store.add_rows(layout.encode_rows(None))
         return rows
 
     def _set_content(self, content: Content) -> None:
         if self._content is None or content.detectors != self.detectors.encoded_table:
             self.detectors: Detectors = Detectors(self.manifest, content.detectors)
+            self._site_selection: Selection = Selection(
+                self.detectors, None, range(len(content.blocks))
+            )
             self._layouts.clear()
             self.block_digests = list(map(xxh3_64_intdigest, content.blocks))
         else:
@@ -139,6 +154,7 @@ class ForecastEncoder:
             evicted = random.choice([each for each in self._layouts if each is not DEFAULT_VARIANT])
             del self._layouts[evicted]
             self._site_rows.pop(evicted, None)
+            self._site_responses.pop(evicted, None)
         layout = self._layouts[variant] = LAYOUTS[variant.format](self.detectors, variant)
         return layout
 

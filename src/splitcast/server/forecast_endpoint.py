@@ -53,7 +53,7 @@ class ForecastService:
         # Without its closing quote, the tag also matches one to which a proxy has appended -gzip.
         if known_tags and (layout.entity_tag[:-1] in known_tags or known_tags == b"*"):
             return encode_not_modified(forecast, layout.entity_tag)
-        if task := self.start_rendering(layout, selection):
+        if layout.stale_blocks and (task := self.start_rendering(layout, selection)):
             return Retry(task)
         return encoder.encode_response(selection, variant)
 
@@ -178,7 +178,7 @@ class _StreamQuery:
         encoder, selection = self._service.encoder, self._selection
         assert selection is not None
         if selection.keys is None:
-            return encoder.tags + b"".join(encoder.get_rows(selection, self._variant))
+            return encoder.tags + b"".join(encoder.get_site_rows(self._variant))
         layout = encoder.get_layout(self._variant)
         assert isinstance(layout, JsonLayout)
         layout.render_blocks(selection.blocks)
@@ -189,7 +189,8 @@ class _StreamQuery:
 
     def _select_detectors(self, encoder: ForecastEncoder) -> Selection:
         """Use the layout's own key objects, which all streams share and which compare at once."""
-        detectors, keys, blocks = encoder.select_detectors(self._detectors)
+        selection = encoder.select_detectors(self._detectors)
+        detectors, keys, blocks = selection.detectors, selection.keys, selection.blocks
         shared_keys = keys and tuple(map(detectors.get_shared_key, keys))
         self._selection = Selection(detectors, shared_keys, tuple(blocks))
         self._select_blocks = itemgetter(*blocks)

@@ -135,6 +135,7 @@ class JsonLayout(ResponseLayout):
         self.plain_entries: dict[bytes, bytes | None] = dict.fromkeys(detectors.keys)
         self._included: dict[bytes, dict[bytes, bytes]] = {}  # entries by field name
         self._flags: dict[bytes, _DetectorFlags | None] = dict.fromkeys(detectors.keys)
+        self._has_flags = False
         self._site_flags = b""  # encoded; empty if it is outdated
         # By block: the starts of its entries, its flags, and its keys that have one.
         self._prefixes: dict[int, list[bytes]] = {}
@@ -146,7 +147,7 @@ class JsonLayout(ResponseLayout):
         if keys is None:
             flags = self._site_flags = self._site_flags or _encode_flags(self._flags.values())
         elif not flags:
-            flags = self.encode_flags(keys)
+            flags = self.encode_flags(keys) if self._has_flags else b"{}"
         text = b'%b"detector_flags":%b,"forecasts":{%b]}' % (
             self.context,
             flags,
@@ -193,7 +194,7 @@ class JsonLayout(ResponseLayout):
             }
             self._flags.update(dict.fromkeys(keys) | flagged)
             self.block_flags[index], self._flagged_keys[index] = flags, dict.fromkeys(flagged)
-            self._site_flags = b""
+            self._site_flags, self._has_flags = b"", any(self.block_flags)
         for name, values in fields.items():
             texts = map(add, self._prefixes[index], _format_rows(values))
             entries = dict(zip(keys, texts, strict=True))

@@ -147,7 +147,7 @@ class Head:
         headers, _, after_length = rest.removesuffix(b"%b").partition(b"%d")
         self._site_request, site_tail = b"", b""
         if len(layout.entries) <= MAX_CACHED_SITE_SIZE:
-            rows = encoder.get_rows(encoder.select_detectors(None), DEFAULT_VARIANT)
+            rows = encoder.get_site_rows(DEFAULT_VARIANT)
             if rows.byte_count < MIN_LARGE_BYTES:
                 self._site_request, site_tail = b"GET /v1/forecast" + self._suffix, b"".join(rows)
         self._parts: tuple[bytes, ...] = (
