@@ -69,3 +69,5 @@ rewrite the manifest later. That is not built, since the maintainer's commands e
 - The poller first had a permanent thread. That kept the server from [forking a replacement worker](worker-restarts.md), so each poll now has a new one.
 - The first tests reserved a block of ports each until the end of their module, and exhausted the suite's 125 blocks.
 - A restore reset the approvals but kept the policy, which would have approved a neighbor that was blocked after the backup. It now ends the policy.
+- The registrar accepted a second certificate with an unknown key algorithm, whose parser raises no `ValueError`, and a host with a line break in its IPv6 zone. Neighbors apply a card
+  without review, so the registrar now checks each certificate as they will use it.

@@ -1,6 +1,7 @@
 """Invitations, and what a member may change through the registrar."""
 
 import http.client
+import ssl
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
@@ -16,10 +17,11 @@ from splitcast.region.card_requests import (
     send_request,
     sign_request,
 )
+from splitcast.region.certificates import generate_peer_identity
 from splitcast.region.downloads import DownloadError, download_file
 from splitcast.region.manifest_file import read_manifest
 from splitcast.region.membership import read_card
-from splitcast.region.signatures import decode_site_key
+from splitcast.region.signatures import decode_site_key, endorse_certificate, follow_endorsements
 from splitcast.settings.site_configuration import read_settings
 from splitcast.settings.subscription import read_subscription, write_subscription
 from tests.support.cluster import wait_until
@@ -204,3 +206,32 @@ def test_refused_enrollment_keeps_the_invitation_and_can_qualify_its_ids():
         invoke(command)
     invoke(f"{command} --qualify-ids")
     assert "c/a0" in read_manifest(MANIFEST).sites["c"].detectors
+
+
+def alter_certificate(old, new):
+    certificate = ssl.PEM_cert_to_DER_cert(generate_peer_identity().certificate_pem)
+    assert old in certificate
+    return ssl.DER_cert_to_PEM_cert(certificate.replace(old, new))
+
+
+def test_no_card_of_a_member_stops_the_registrar_or_a_neighbor(url):
+    manifest, card = read_manifest(MANIFEST), read_card(Path("a/card.toml"))
+    unknown_algorithm = alter_certificate(b"\x2b\x65\x70\x03\x21", b"\x2b\x65\x7f\x03\x21")
+    unknown_version = alter_certificate(b"\xa0\x03\x02\x01\x02", b"\xa0\x03\x02\x01\x07")
+    endorsement = endorse_certificate(Path("a/identity.pem"), "a", card.certificates[0])
+    padded = replace(endorsement, previous_certificate=f"text\n{endorsement.previous_certificate}")
+    for changes in [
+        {"certificates": (*card.certificates, unknown_algorithm)},
+        {"certificates": (*card.certificates, unknown_version)},
+        {"endorsements": (replace(endorsement, previous_certificate=unknown_algorithm),)},
+        {"endorsements": (padded,)},
+        {"host": "fe80::1%a\r\nHeader: value"},
+    ]:
+        with pytest.raises(DownloadError, match="answers 400"):
+            send_card(url, "a", replace(card, **changes))
+    assert read_manifest(MANIFEST) == manifest
+    # A card that the maintainer has added by hand can still have such endorsements.
+    invalid = [
+        replace(endorsement, previous_certificate=x) for x in (unknown_algorithm, unknown_version)
+    ]
+    assert follow_endorsements("a", (), [*invalid, padded]) == set()

@@ -55,7 +55,13 @@ def validate_certificate(certificate_pem: str, site_id: str) -> None:
     try:
         extensions = x509.load_pem_x509_certificate(certificate_pem.encode()).extensions
         is_authority = extensions.get_extension_for_class(x509.BasicConstraints).value.ca
-    except (ValueError, x509.ExtensionNotFound) as error:
+    except (
+        ValueError,
+        x509.ExtensionNotFound,
+        x509.DuplicateExtension,
+        x509.InvalidVersion,
+        x509.UnsupportedGeneralNameType,
+    ) as error:
         raise InputError(f"site {site_id!r} has an invalid certificate: {error}") from error
     if is_authority:
         raise InputError(f"site {site_id!r} has a CA certificate; expected an end-entity one")

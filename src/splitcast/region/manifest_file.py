@@ -58,6 +58,8 @@ def validate_site_id(site_id: str) -> None:
 
 
 def validate_host(host: str) -> None:
+    if re.search(r"[^!-~]", host):  # `ip_address` accepts any text as an IPv6 zone
+        raise InputError(f"host {host!r} is neither an IP address nor a host name")
     try:
         ipaddress.ip_address(host)
     except ValueError:

@@ -4,10 +4,11 @@ Each signature covers a `purpose`, so that one made for a record is invalid for 
 """
 
 from collections.abc import Collection, Iterable
+from contextlib import suppress
 from pathlib import Path
 
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
@@ -47,7 +48,7 @@ def extract_public_key(certificate_pem: str) -> bytes:
     """Return b"", which verifies no signature, unless the certificate has an Ed25519 key."""
     try:
         key = x509.load_pem_x509_certificate(certificate_pem.encode()).public_key()
-    except ValueError:
+    except (ValueError, UnsupportedAlgorithm, x509.InvalidVersion):
         return b""
     return key.public_bytes_raw() if isinstance(key, Ed25519PublicKey) else b""
 
@@ -70,11 +71,11 @@ def follow_endorsements(
     for item in endorsements:
         public_key = extract_public_key(item.previous_certificate)
         content = f"{item.fingerprint} {site_id}".encode()
-        if (
-            is_signed(public_key, item.signature, ENDORSEMENT_PURPOSE, content)
-            and compute_fingerprint(item.previous_certificate) in trusted
-        ):
-            trusted.add(item.fingerprint)
+        with suppress(InputError):  # one neighbor's invalid certificate must not stop a revision
+            if compute_fingerprint(item.previous_certificate) in trusted and is_signed(
+                public_key, item.signature, ENDORSEMENT_PURPOSE, content
+            ):
+                trusted.add(item.fingerprint)
     return trusted
 
 

@@ -1,5 +1,6 @@
 """Decides which cards enter the manifest, and adds the links and edges of their invitations."""
 
+import ssl
 from collections.abc import Iterable
 
 import msgspec
@@ -145,10 +146,10 @@ class CardBatch:
     def _validate_card(self, card: SiteCard) -> None:
         validate_site(card.site_id, card.build_entry())
         hosts = (card.host, *(host for host, _ in (*card.replica_addresses, *card.relays)))
-        previous_certificates = (item.previous_certificate for item in card.endorsements)
+        certificates = (*card.certificates, *(x.previous_certificate for x in card.endorsements))
         if (
             not 0 < len(card.certificates) <= MAX_CERTIFICATE_COUNT
-            or max(map(len, (*card.certificates, *previous_certificates))) > MAX_CERTIFICATE_LENGTH
+            or max(map(len, certificates)) > MAX_CERTIFICATE_LENGTH
             or any(len(x.fingerprint) != 64 or len(x.signature) != 64 for x in card.endorsements)
             or max(map(len, hosts)) > MAX_HOST_LENGTH
             or not len(set(card.detectors)) == len(card.detectors) <= MAX_DETECTOR_COUNT
@@ -158,8 +159,9 @@ class CardBatch:
                 f"a card needs 1 to {MAX_CERTIFICATE_COUNT} certificates, at most "
                 f"{MAX_DETECTOR_COUNT:,} distinct detectors, and valid hosts and coordinates"
             )
+        for certificate in certificates:
+            _validate_site_certificate(certificate, card.site_id)
         for certificate in card.certificates:
-            validate_certificate(certificate, card.site_id)
             owner_id = self._certificate_owners.get(compute_fingerprint(certificate), card.site_id)
             if owner_id != card.site_id:
                 raise ForbiddenError(f"the card lists a certificate of site {owner_id!r}")
@@ -169,6 +171,18 @@ class CardBatch:
                     f"detector {detector_id!r} belongs to site {owner_id!r}; if yours has the same "
                     "id, repeat the command with --detectors and --qualify-ids"
                 )
+
+
+def _validate_site_certificate(certificate: str, site_id: str) -> None:
+    """Neighbors load an endorsed certificate without review, so OpenSSL must accept it too."""
+    validate_certificate(certificate, site_id)
+    compute_fingerprint(certificate)
+    if not extract_public_key(certificate):
+        raise InputError(f"site {site_id!r} has a certificate without an Ed25519 key")
+    try:
+        ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_verify_locations(cadata=certificate)
+    except (ssl.SSLError, TypeError) as error:
+        raise InputError(f"site {site_id!r} has an invalid certificate: {error}") from error
 
 
 def _is_signed_by(certificates: Iterable[str], signed: SignedRequest) -> bool:
