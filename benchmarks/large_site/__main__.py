@@ -2,7 +2,7 @@
 
     python -m benchmarks.large_site --detectors 200,2000,20000,40000 --site-cpus 0-3
 
-The site and its neighbors run on --site-cpus. A size takes about 6 minutes, and 0.7 MB of disk per
+The site and its neighbors run on --site-cpus. A size takes about 7 minutes, and 1 MB of disk per
 detector. The last line is JSON.
 """
 
@@ -40,7 +40,9 @@ from verification.collect import list_saved_steps, read_audit
 from verification.region import Region, Site
 
 START_TIMEOUT_S, WARM_UP_S = 600.0, 20.0
-QUIET_S, EVENT_S = 100.0, 20.0  # the quiet period holds two whole sets of batches
+# A probe rewrites stored readings, so the costs are measured before the probes. That period holds
+# at least one whole set of batches, and the probes' period one new origin.
+QUIET_S, PROBED_S, EVENT_S = 70.0, 60.0, 20.0
 PROBE_PERIOD_S = 3.7  # so that the probes meet every phase of the steps and of the minute
 EVENTS = ("correct_old_reading", "import_old_day", "add_link", "add_detector")
 
@@ -93,7 +95,7 @@ def run_probes(hub: Site, detector_ids: list[str], duration_s: float) -> float:
 
 def measure_period(hub: Site, probe_ids: list[str], duration_s: float, manifest: Manifest) -> dict:
     before = sample_site(hub)
-    freshness_s = run_probes(hub, probe_ids, duration_s)
+    freshness_s = run_probes(hub, probe_ids, duration_s) if probe_ids else time.sleep(duration_s)
     after = sample_site(hub)
     elapsed_s = after.status.received_at - before.status.received_at
     update_count = after.status.update_count - before.status.update_count
@@ -111,7 +113,7 @@ def measure_site(
     layout: national.Layout, kept_directory: Path | None, cpus: list[int], options: dict
 ) -> dict:
     live_ids = layout.list_live_detectors(layout.hub_id)
-    probe_count = int((QUIET_S + EVENT_S * len(EVENTS)) / PROBE_PERIOD_S) + len(EVENTS) + 1
+    probe_count = int((PROBED_S + EVENT_S * len(EVENTS)) / PROBE_PERIOD_S) + len(EVENTS) + 1
     probe_ids = random.Random(0).sample(live_ids, probe_count)
     with create_run_directory(kept_directory) as (directory, log_path):
         all_cpus = sorted({*cpus, *os.sched_getaffinity(0)})
@@ -128,7 +130,10 @@ def measure_site(
             operator = Operator(log_path.parent, layout, manifest, region, cpus)
             with run_feed(streams, "") as feed, ThreadPoolExecutor(1) as executor:
                 time.sleep(WARM_UP_S)
-                figures |= measure_period(hub, probe_ids, QUIET_S, manifest)
+                figures |= measure_period(hub, [], QUIET_S, manifest)
+                figures["freshness_s"] = measure_period(hub, probe_ids, PROBED_S, manifest)[
+                    "freshness_s"
+                ]
                 for name in EVENTS:
                     event = executor.submit(getattr(operator, name))
                     period = measure_period(hub, probe_ids, EVENT_S, manifest)

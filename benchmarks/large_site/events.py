@@ -52,7 +52,7 @@ class Operator:
             for key in self._detector_ids
         )
         write_table(path := self._directory / "import.csv", "timestamp,detector_id,flow", rows)
-        self._run_command("import", path)
+        self._run_command("import", path, "--overwrite")
 
     def add_link(self) -> None:
         links = (*self._manifest.links, Link(*self._detector_ids[:2], 800.0))
