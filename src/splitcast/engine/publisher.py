@@ -67,6 +67,10 @@ class PreparedForecast:
     history_version: int  # -1 if it must be built again at once
     expiry_region_time: float
 
+    def is_current(self, history_version: int) -> bool:
+        """Return whether all blocks have the readings of `history_version`."""
+        return self.history_version == history_version and self.inputs.encoding.is_complete
+
 
 class ForecastPublisher:
     """Holds the served step's weights and inputs, and the forecast that they give at present."""
@@ -110,11 +114,12 @@ class ForecastPublisher:
         if monotonic + self._clock.offset >= publication.expiry_region_time:
             # The caller is late, and one more forecast would make it later. The fallback exists.
             snapshot = snapshot._replace(live_messages=[None] * len(snapshot.live_messages))
-        if (
-            snapshot is not publication.snapshot
-            or version != publication.history_version
+        # While blocks wait, the renewals refresh them. Each caller's own share would delay a step.
+        is_outdated = publication.inputs.encoding.is_complete and (
+            version != publication.history_version
             or self._select_origin(version, wall) != publication.forecast.origin
-        ):
+        )
+        if is_outdated or snapshot is not publication.snapshot or publication.history_version < 0:
             publication = self._build_publication(snapshot, Instant(monotonic, wall))
             self._publication = publication
         return publication.forecast
@@ -246,7 +251,7 @@ class ForecastPublisher:
         history_version = self._history.version
         origin = self._select_origin(history_version, now.wall)
         encoding = self._encode_readings(snapshot, origin, history_version)
-        origin, history_version = encoding.origin, history_version if encoding.is_complete else -1
+        origin = encoding.origin
 
         messages, region_time = snapshot.live_messages, self._clock.get_time(now.monotonic)
         expiry_times = self.list_expiry_times(messages, snapshot.step, origin)
@@ -311,7 +316,7 @@ class ForecastPublisher:
 
     def _select_origin(self, history_version: int, wall: float) -> int:
         previous = self._publication
-        if previous and previous.history_version == history_version:
+        if previous and previous.is_current(history_version):
             delayed_origin = self.get_origin(wall - self._origin_delay_s)
             if previous.forecast.origin == delayed_origin:
                 return delayed_origin
@@ -337,7 +342,7 @@ class ForecastPublisher:
         previous, forecaster = self._publication, snapshot.forecaster
         if (
             previous
-            and previous.history_version == history_version
+            and previous.is_current(history_version)
             and previous.forecast.origin == origin
             and previous.inputs.forecaster is forecaster
         ):

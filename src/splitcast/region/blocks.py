@@ -13,6 +13,9 @@ import xxhash
 from splitcast.region.manifest import Link
 
 MAX_BLOCK_SIZE = 160
+# Of the size limit in each round. In one round, a single cluster of a dense graph would grow to the
+# limit and leave scattered remnants.
+SIZE_DIVISORS = (4, 1)
 
 Partition = tuple[tuple[str, ...], ...]
 
@@ -25,13 +28,19 @@ def partition_blocks(detector_ids: Sequence[str], links: Iterable[Link]) -> Part
     if len(detector_ids) <= MAX_BLOCK_SIZE:
         return (tuple(detector_ids),)
     clusters = {name: [name] for name in detector_ids}  # by member
-    _merge_clusters(clusters, ((link.from_detector, link.to_detector) for link in links))
+    pairs = _shuffle_pairs(
+        (link.from_detector, link.to_detector)
+        for link in links
+        if link.from_detector in clusters and link.to_detector in clusters
+    )
+    for divisor in SIZE_DIVISORS:
+        pairs = _merge_clusters(clusters, pairs, MAX_BLOCK_SIZE // divisor)
     small_ids = sorted(
         min(cluster)
         for name, cluster in clusters.items()
         if name == cluster[0] and len(cluster) < MAX_BLOCK_SIZE // 2
     )
-    _merge_clusters(clusters, pairwise(small_ids))
+    _merge_clusters(clusters, _shuffle_pairs(pairwise(small_ids)), MAX_BLOCK_SIZE)
     blocks: dict[str, list[str]] = {}
     for name in detector_ids:
         blocks.setdefault(clusters[name][0], []).append(name)
@@ -43,16 +52,29 @@ def compute_block_id(detector_ids: Iterable[str]) -> int:
     return xxhash.xxh32_intdigest("\n".join(detector_ids).encode())
 
 
-def _merge_clusters(clusters: dict[str, list[str]], pairs: Iterable[tuple[str, str]]) -> None:
-    """Run Kruskal's algorithm in the order of the pairs' hashes, with a limit on the size."""
-    for _, first_id, second_id in sorted(
-        (xxhash.xxh3_64_intdigest(f"{first_id}\n{second_id}".encode()), first_id, second_id)
-        for first_id, second_id in pairs
-        if first_id in clusters and second_id in clusters
-    ):
+def _merge_clusters(
+    clusters: dict[str, list[str]], pairs: list[tuple[str, str]], size_limit: int
+) -> list[tuple[str, str]]:
+    """Merge the clusters with the most `pairs` between them first, and equals in the pairs' order.
+
+    Return the pairs that may still connect two clusters.
+    """
+    connections: dict[tuple[str, str], list[tuple[str, str]]] = {}
+    for pair in pairs:
+        first_id, second_id = clusters[pair[0]][0], clusters[pair[1]][0]
+        if first_id != second_id:
+            key = (first_id, second_id) if first_id < second_id else (second_id, first_id)
+            connections.setdefault(key, []).append(pair)
+    for first_id, second_id in sorted(connections, key=lambda key: -len(connections[key])):
         smaller, larger = clusters[first_id], clusters[second_id]
-        if smaller is not larger and len(smaller) + len(larger) <= MAX_BLOCK_SIZE:
+        if smaller is not larger and len(smaller) + len(larger) <= size_limit:
             if len(smaller) > len(larger):
                 smaller, larger = larger, smaller
             larger += smaller
             clusters.update(dict.fromkeys(smaller, larger))
+    return [pair for pair in pairs if clusters[pair[0]] is not clusters[pair[1]]]
+
+
+def _shuffle_pairs(pairs: Iterable[tuple[str, str]]) -> list[tuple[str, str]]:
+    """Order by a hash, so that the order of two pairs depends on no other."""
+    return sorted(pairs, key=lambda pair: xxhash.xxh3_64_intdigest("\n".join(pair).encode()))

@@ -1,0 +1,66 @@
+"""A change of more blocks than one publication refreshes stalls no step, and mixes no origins."""
+
+import pytest
+
+from splitcast.engine import publisher
+from splitcast.history.site_history import SiteHistory
+from splitcast.model.block_network import BlockNetwork
+from tests.support import engine
+from tests.support.engine import START_WALL, EngineDriver
+
+BLOCK_COUNT, BLOCK_LIMIT = 6, 2
+
+
+@pytest.fixture
+def read_origins(monkeypatch):
+    """The origin of each refresh of a block."""
+    origins, read = [], BlockNetwork.read_live_inputs
+    monkeypatch.setattr(
+        BlockNetwork, "read_live_inputs", lambda *x: origins.append(x[2]) or read(*x)
+    )
+    return origins
+
+
+@pytest.fixture
+def driver(monkeypatch, read_origins):
+    monkeypatch.setattr(publisher, "MAX_REFRESHED_BLOCK_COUNT", BLOCK_LIMIT)
+    monkeypatch.setattr(
+        engine, "History", lambda x, ids: SiteHistory(x, ids, partition=[(key,) for key in ids])
+    )
+    driver = EngineDriver().start_serving()
+    read_origins.clear()
+    return driver
+
+
+def test_post_of_all_blocks_is_spread_over_renewals_and_only_then_tagged(driver, read_origins):
+    before, step = driver.get_forecast(), driver.step
+    driver.add_readings(START_WALL - 600, START_WALL)
+    for _ in range(3):
+        assert driver.get_forecast().latest_reading == before.latest_reading
+    assert len(read_origins) == BLOCK_LIMIT
+    for _ in range(BLOCK_COUNT // BLOCK_LIMIT - 1):
+        assert driver.engine.get_next_step_time() <= driver.now.monotonic
+        driver.engine.run_steps(driver.now)
+    after = driver.get_forecast()
+    assert (after.step, after.latest_reading) == (step, START_WALL - 60)
+    assert len(read_origins) == BLOCK_COUNT
+    assert (after.upper != before.upper).any(axis=1).all()
+    assert driver.engine.get_next_step_time() > driver.now.monotonic
+
+
+def test_next_origin_is_forecast_once_and_before_it_is_due(driver, read_origins):
+    while driver.now.wall < START_WALL + 59.5:
+        driver.run_steps()
+        assert driver.get_forecast().origin == START_WALL
+    assert read_origins == [START_WALL + 60] * BLOCK_COUNT
+    driver.run_steps(14)
+    assert driver.get_forecast().origin == START_WALL + 60
+    assert len(read_origins) == BLOCK_COUNT
+
+
+def test_origin_after_a_pause_moves_once_all_blocks_have_it(driver, read_origins):
+    driver.advance_time(600)
+    assert driver.get_forecast().origin == START_WALL
+    driver.run_steps(2)
+    assert driver.get_forecast().origin == START_WALL + 600
+    assert read_origins == [START_WALL + 600] * BLOCK_COUNT
