@@ -41,6 +41,12 @@ since httpx removes only `Authorization` for another host, and keeps a header su
 A problem quotes neither the reply nor a library's message. Redaction was rejected for that: a message quotes only the first 80 characters of a value, and may cut a secret in
 half. A read token must not see a reading either.
 
+## Faults on real processes
+
+One run each, with 1 and with 3 replicas, pulled 30-second parts from a URL with `{{since}}`, a directory and Mosquitto at once. It killed the site or the trainer 4 times, the
+worker twice and the source processes twice, and the URL failed for 4 s twice. Every replica ended with exactly the 435 and 456 expected sums, and no reading was overwritten. A minute
+that had been deleted stayed deleted, at the single site also after a restore.
+
 ## Limits
 
 - The record doubles the disk space of pulled readings, and each write replaces the whole record of its chunk: up to 7.7 MB at 20,000 detectors. That suits one poll a minute. A site of that size with

@@ -50,6 +50,16 @@ def test_unreadable_file_is_a_problem_until_it_is_replaced(site, tmp_path):
     assert site.get_flows() == {(0, "a"): 1, (1, "a"): 2}
 
 
+def test_failure_of_the_parser_skips_only_that_document(site, tmp_path, monkeypatch):
+    (directory := tmp_path / "in").mkdir()
+    (directory / "a.json").write_text("{}")
+    (directory / "b.csv").write_text(format_csv(1))
+    monkeypatch.setattr("splitcast.ingest.parser.read_json", lambda *_: 1 / 0)
+    site.start_source(directory=str(directory))
+    assert [error.code for error in read_all_files(site).errors] == ["source_malformed"]
+    assert site.get_flows() == {(0, "a"): 1}
+
+
 def test_site_table_in_the_directory_applies_to_older_files(site, tmp_path):
     (directory := tmp_path / "in").mkdir()
     values = [datex.Value("Flow", 600)]

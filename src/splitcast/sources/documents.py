@@ -7,7 +7,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from typing import IO, TYPE_CHECKING, NamedTuple, cast
 
-from splitcast.errors import InputError
+from splitcast.errors import InputError, StorageError
 from splitcast.ingest.formats.mapped_format import create_record_reader
 from splitcast.ingest.parser import WORKBOOK_SIGNATURES, ReadingsParser, create_site_parser
 from splitcast.ingest.request import GZIP_SIGNATURE
@@ -119,6 +119,11 @@ def _name_errors(name: str) -> Iterator[None]:
         raise SourceError("source_malformed", message, str(error)) from None
     except MemoryError:
         raise SourceError("source_too_large", f"{name} does not fit in memory") from None
+    except (StorageError, OSError):
+        raise  # the document may be valid, so a message must not be acknowledged
+    except Exception as error:  # a broker would send a message that ends the process again
+        message = f"{name} is not readable ({type(error).__name__})"
+        raise SourceError("source_malformed", message, f"{message}: {error}") from None
 
 
 def _peek_signature(stream: IO[bytes]) -> bytes:
