@@ -1,6 +1,8 @@
 """A loaded history equals one that is screened from the store at once, whatever came before."""
 
+import gc
 import random
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
@@ -166,6 +168,18 @@ def test_new_detector_rebuilds_only_its_block(store, built_ids):
     assert built_ids == [tuple("adgjm")] and len(site.list_files()) == 6
     assert site.loader.history.blocks[1:] == previous.history.blocks[1:]
     site.check_history()
+
+
+def test_replaced_block_is_freed_without_the_garbage_collector(store):
+    site = Site(store)
+    gc.collect()
+    gc.freeze()  # as a worker does
+    try:
+        readings = weakref.ref(site.loader.history.blocks[0]._readings)
+        site.loader = site.start_loader([("a", "d", "g"), *PARTITION[1:]], site.loader)
+        assert readings() is None
+    finally:
+        gc.unfreeze()
 
 
 def test_live_reading_is_added_while_its_block_screens_a_correction(store):

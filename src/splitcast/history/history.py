@@ -4,6 +4,7 @@ import copy
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import pairwise
+from weakref import WeakMethod
 
 import numpy as np
 
@@ -54,8 +55,8 @@ class History:
         self.annotations: Sequence[Annotation] = ()
         self.needs_reload = False  # `exclusions` has changed since readings were added
         self.exclusions: frozenset[Period] = frozenset()  # whose readings are omitted
-        # Its owner's function to replace the readings by a mapping of a file, which frees memory.
-        self.save_readings: Callable[[], object] = lambda: None
+        # Weak, since a cycle that exists at a worker's start is never collected.
+        self.saving_method: WeakMethod[Callable[[History], None]] | None = None
         self._has_input = False
         self._columns = {detector_id: index for index, detector_id in enumerate(detector_ids)}
         self.aliases = aliases or {}
@@ -179,6 +180,11 @@ class History:
                 self.needs_reload = self._has_input and other.exclusions != self.exclusions
                 self.is_loaded = True
                 self._publish_changes()
+
+    def save_readings(self) -> None:
+        """Let the owner replace the readings by a mapping of a file, which frees their memory."""
+        if self.saving_method and (save_block := self.saving_method()):
+            save_block(self)
 
     def exchange_readings(self, exchange: Callable[[ScreenedReadings], ScreenedReadings]) -> None:
         """Replace the readings by the result of exchange, which no write runs concurrently with.

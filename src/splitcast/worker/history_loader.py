@@ -18,8 +18,8 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from dataclasses import dataclass, field, replace
-from functools import partial
 from itertools import takewhile
+from weakref import WeakMethod
 
 from splitcast.errors import InputError, StorageError
 from splitcast.history.history import History
@@ -129,7 +129,7 @@ class HistoryLoader:
             if not (state := previous and previous._states.get(block)):
                 state = _BlockState(HistoryFile(self._state_directory, block, is_read_only))
                 block.is_loaded = False
-            self._states[block], block.save_readings = state, partial(self._save_block, block)
+            self._states[block], block.saving_method = state, WeakMethod(self._save_block)
         if previous is None:
             self._accept_restored_screening()
 
