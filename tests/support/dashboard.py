@@ -78,6 +78,6 @@ def apply_annotations(backend, forecast):
     """Serve what a site would serve for the model's `forecast` under the stored annotations."""
     backend.history.set_annotations(read_annotations(backend.configuration.directory))
     model = Estimates(forecast.values, forecast.lower, forecast.upper, forecast.speed)
-    adjusted = adjust_forecasts(backend.history, ORIGIN, model, is_shared=False)
+    adjusted = adjust_forecasts(backend.history.blocks[0], ORIGIN, model, is_shared=False)
     changes = adjusted.estimates._asdict() | {"detector_flags": adjusted.detector_flags}
     backend.forecast = replace(forecast, **changes)
