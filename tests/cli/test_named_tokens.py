@@ -25,7 +25,7 @@ def test_token_life_cycle(invoke_command, tmp_path):
     assert named_tokens["city app"].sha256 == sha256(token.strip().encode()).hexdigest()
     assert pickle.loads(pickle.dumps(named_tokens)) == named_tokens  # as the worker receives them
     assert token.strip() not in (tmp_path / "site.toml").read_text()
-    verifier = TokenVerifier((), (), (), named_tokens)
+    verifier = TokenVerifier((), (), (), [(*item, None) for item in named_tokens.items()])
     assert verifier.verify_header(f"Bearer {token}".encode(), "read").name == "city app"
     assert invoke_command(list_tokens).stdout == (
         "city app: 5 requests/s, expires 2100-01-01T00:00:00+00:00\n"
@@ -48,7 +48,7 @@ def test_invalid_token_is_not_stored(invoke_command, tmp_path, arguments):
 
 def test_concurrent_commands_lose_no_token(invoke_command, tmp_path):
     def add_named_token(name):
-        add_token.callback(tmp_path, name, rate=1, expires=None)
+        add_token.callback(tmp_path, name, rate=1, expires=None, monitoring_only=False)
 
     names = [f"partner {number}" for number in range(24)]
     with ThreadPoolExecutor(8) as executor:

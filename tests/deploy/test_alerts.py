@@ -12,6 +12,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from splitcast.http.limits import ApiCounters
 from splitcast.schema.problems import Problem
 from splitcast.server.metrics import encode_metrics_response
+from splitcast.server.site_endpoints import ServerUsage
 from tests.support.api import build_status
 
 ROOT = Path(__file__).parents[2]
@@ -98,7 +99,7 @@ def scrape_site(apply_fault, minute, step_period_s):
     status.update_count, status.peer_bytes_sent = 120 * minute, 60 * minute * 10_000
     status.errors = {"served": [1.0] * 3, "profile": [2.0] * 3}
     apply_fault(status, counters, minute)
-    response = encode_metrics_response(status, counters, None, step_period_s)
+    response = encode_metrics_response(status, ServerUsage(counters, 0.0), None, step_period_s)
     text = response.partition(b"\r\n\r\n")[2].decode()
     samples = [item for family in text_string_to_metric_families(text) for item in family.samples]
     values = {format_series(item.name, item.labels): item.value for item in samples}

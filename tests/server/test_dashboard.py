@@ -8,10 +8,15 @@ from splitcast.region.detector_details import DetectorDetails, write_detector_de
 from splitcast.schema.problems import Problem
 from splitcast.schema.readings import ReadingBlock
 from splitcast.server import static_files
-from splitcast.server.api_server import ApiServer
 from splitcast.worker.endpoints import archive as archive_endpoints
-from splitcast.worker.endpoints.routes import WORKER_ENDPOINTS
-from tests.support.api import DETECTOR_IDS, OPERATOR_TOKEN, READ_TOKEN, WRITE_TOKEN, build_forecast
+from tests.support.api import (
+    DETECTOR_IDS,
+    OPERATOR_TOKEN,
+    READ_TOKEN,
+    WRITE_TOKEN,
+    build_forecast,
+    create_server,
+)
 from tests.support.browser import open_page
 from tests.support.cluster import wait_until
 from tests.support.dashboard import MARKUP, ORIGIN, hover_chart, prepare_site
@@ -196,8 +201,8 @@ def test_dashboard_works_behind_a_proxy_under_a_path_prefix(start_api, tmp_path,
 
         api.run_coroutine(api.server.stop())  # nginx answers 502 with an HTML page
         wait_for_text("alert", "Out of date. The site is not answering. This page shows")
-        api.server = ApiServer(api.backend, WORKER_ENDPOINTS)
-        api.run_coroutine(api.server.start())
+        api.server = create_server(api.backend, api.table)
+        api.run_coroutine(api.start_server())
         wait_until(lambda: not page.evaluate("document.body.classList.contains('outdated')"))
 
 

@@ -330,13 +330,12 @@ class RunningApi:
         self.loop_errors = []
         self.loop = uvloop.new_event_loop()
         self.loop.set_exception_handler(lambda _, context: self.loop_errors.append(context))
-
-        async def start_server():
-            return self.server.start(listening_socket)
-
-        self.listener = self.loop.run_until_complete(start_server())
+        self.listener = self.loop.run_until_complete(self.start_server(listening_socket))
         self._thread = threading.Thread(target=self.loop.run_forever, daemon=True)
         self._thread.start()
+
+    async def start_server(self, listening_socket=None):
+        return self.server.start(listening_socket)
 
     def connect(self, use_tls=True):
         port = self.backend.configuration.settings.api_port
