@@ -7,6 +7,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 ## Steps and the peer protocol
 
 - [Peer protocol](peer-protocol.md)
+- [Send what changed: wire format 6](wire-format-6.md)
 - [Lockstep, blocking bounded staleness, or a clock](step-schedule.md)
 - [When the served step can go backward](step-rollback.md)
 - [A lost or restored site never takes its step from its clock alone](recovery-without-a-neighbor.md)

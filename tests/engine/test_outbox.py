@@ -132,3 +132,9 @@ def test_gradient_of_a_shared_embedding_is_applied_once_at_the_weight_of_all_use
     [(batch_step, _, weight)] = [item for update in inputs for item in update.gradients]
     numbers = [get_batch_number(leaf.engine.parameters, x) for x in (batch_step, first_use)]
     assert (weight, numbers[0]) == (8, numbers[1])
+
+
+def test_request_for_other_rates_never_delays_a_step(leaf):
+    step_time = leaf.engine.get_next_step_time()
+    leaf.deliver_frame(FIRST, terms=replace(leaf.get_terms(FIRST), rates=EdgeRates()))
+    assert leaf.engine.get_next_step_time() == pytest.approx(step_time)

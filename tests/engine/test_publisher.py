@@ -65,7 +65,6 @@ def test_expired_forecast_becomes_the_fallback_without_a_prediction(driver, monk
 
 
 def test_input_that_would_expire_before_the_next_step_is_renewed(driver):
-    driver.deliver_frame(FIRST)  # its terms set the phase
     driver.exchange.phase = 0.9
     driver.run_steps(2)
     driver.deliver_live_embedding(FIRST, driver.step - 1)

@@ -117,6 +117,16 @@ def test_changed_layout_interrupts_no_edge(steady_embeddings, budget):
     assert max(site.degraded_time for site in simulator.sites.values()) < 19
 
 
+def test_reconfiguration_in_every_step_lets_slow_handshakes_finish():
+    faults = (
+        Fault(FaultKind.DELAY, (0,), 0, 20, 0.3),
+        Fault(FaultKind.RECONFIGURATION, (0,), 0, 20, 1),
+    )
+    simulator = create_star(3, *faults)
+    simulator.run_until(10)
+    assert all(edge.connection for edge in get_machine(simulator).edges.values())
+
+
 def test_dead_edges_free_the_window_before_they_time_out():
     partition = Fault(FaultKind.PARTITION, tuple(range(2, 13)), 20, 60)
     simulator = create_star(12, partition, budget_bytes_per_s=5000)

@@ -51,7 +51,7 @@ def parse_scenario(text: str) -> tuple[str, float]:
     "--values",
     "checks_values",
     is_flag=True,
-    help="Send a dirty feed, and recompute responses from the disks. Excludes stall*.",
+    help="Send a dirty feed, and recompute responses from the disks. Not stall*, change-layout.",
 )
 @click.option("--peer-budget", default=50_000, help="Bytes per second and site.")
 @click.option("--history-days", default=28)
@@ -80,7 +80,9 @@ def main(directory: Path, scenarios, server_count: int | None, **fields) -> None
         available = available | SERVER_SCENARIOS
     if fields["checks_values"]:
         # Opening a store on a frozen volume blocks with the GIL held, so nothing would thaw it.
-        available = {name: each for name, each in available.items() if not name.startswith("stall")}
+        # The recomputation also knows only the last manifest.
+        excluded = ("stall", "change-layout")
+        available = {x: each for x, each in available.items() if not x.startswith(excluded)}
     scenarios = scenarios or [parse_scenario(name) for name in available]
     if unsupported := {name for name, _ in scenarios} - available.keys():
         raise click.UsageError(f"{min(unsupported)} is not one of {', '.join(available)}")

@@ -99,7 +99,7 @@ class NeighborExchange:
         )
         self.unsent_costs: dict[str, int] = {}
         self.rates = EdgeRates()  # that this site asks for
-        self.phase = 0.0  # the fraction of a slot at which the site runs its step
+        self.phase = compute_phase(site_id)  # the fraction of a slot at which a step runs
         self.shares_batches = False  # on any edge
         self.on_discard: Callable[[str, Instant], None] = lambda neighbor_id, now: None
         self._clock, self._model_id = clock, checkpoint.model_id
@@ -268,11 +268,10 @@ class NeighborExchange:
         for edge, neighbor in zip(edges, self.neighbors.values(), strict=True):
             edge.rates = combine_rates(self.rates, (neighbor.terms or edge.terms).rates)
         self.shares_batches = any(map(self.outbox.shares_batches, edges))
-        self.phase = compute_phase(self.site_id)
-        if self.rates.frame_interval > 1:
-            self.phase *= HUB_PHASE_FRACTION
-        elif any(edge.rates.frame_interval > 1 for edge in edges):
-            self.phase *= LEAF_PHASE_FRACTION
+        if any(edge.rates.frame_interval > 1 for edge in edges):
+            fraction = HUB_PHASE_FRACTION if self.rates.frame_interval > 1 else LEAF_PHASE_FRACTION
+            # It never grows again, so that no neighbor's request can delay a step (P8).
+            self.phase = min(self.phase, fraction * compute_phase(self.site_id))
 
     def _get_previous_step(self, neighbor: Neighbor, now: Instant) -> int:
         return int(max(now.monotonic + neighbor.previous_clock_offset, 0.0) / self.step_period_s)

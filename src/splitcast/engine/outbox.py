@@ -195,7 +195,8 @@ class Outbox:
                 if age > MAX_GRADIENT_AGE or message.incarnation != incarnation:
                     continue
                 edge.gradient_step = step
-                self._add_number(edge.answered_numbers, message.step)
+                if edge.rates.batch_interval > 1:
+                    self._add_number(edge.answered_numbers, message.step)
             elif kind is TRAINING:
                 if age >= PIPELINE_DEPTH:
                     continue

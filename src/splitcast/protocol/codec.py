@@ -19,7 +19,7 @@ the format of its `min_version`. Later ones have the highest version that both e
 import struct
 from operator import attrgetter
 
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from splitcast.protocol.messages import (
     BATCH_SIZE,
@@ -115,8 +115,6 @@ def decode_hello(data: bytes) -> tuple[Hello | None, bytes]:
 
 def _resize_rows(payload: bytes, kind: MessageKind, source_count: int, target_count: int) -> bytes:
     """Cut or pad each row from `source_count` slots to `target_count`. Zeros are an empty slot."""
-    if source_count == target_count:
-        return payload
     slot_size = GRADIENT_SLOT_SIZE if kind is GRADIENT else SLOT_SIZE
     row_size = _get_row_size(kind, source_count)
     source_size, target_size = source_count * slot_size, target_count * slot_size
@@ -189,7 +187,8 @@ class FrameEncoder:
             if kind is LIVE:
                 payload = payload[: self._max_live_size]
                 flags |= _LIVE_FLAG | _SPEED_FLAG * (len(payload) > ROW_SIZE)
-            payload = _resize_rows(payload, kind, SLOT_COUNT, self._slot_count)
+            if self._slot_count < SLOT_COUNT:
+                payload = _resize_rows(payload, kind, SLOT_COUNT, self._slot_count)
             if kind is GRADIENT:
                 flags += _GRADIENT_UNIT
                 gradients += _GRADIENT.pack(age, message.lead) + payload
@@ -325,7 +324,7 @@ class FrameDecoder:
         self, data: bytes, offset: int, flags: int, clock_step: int
     ) -> tuple[Message, ...]:
         assert self._state is not None
-        messages, sender, count = [], self._incarnation, self._slot_count
+        messages, sender = [], self._incarnation
         if flags & _RENEWAL_FLAG:
             age, key = _RENEWAL.unpack_from(data, offset)
             offset += _RENEWAL.size
@@ -338,7 +337,7 @@ class FrameDecoder:
             age, key, origin = _LIVE.unpack_from(data, offset)
             start = offset + _LIVE.size
             offset = start + self._row_size * (LIVE_ROW_COUNT if flags & _SPEED_FLAG else 1)
-            payload = _resize_rows(data[start:offset], LIVE, count, SLOT_COUNT)
+            payload = data[start:offset]
             message = Message(LIVE, clock_step - age, origin, sender, payload, embedding_id=key)
             self._embedding = message
             messages.append(message)
@@ -346,13 +345,17 @@ class FrameDecoder:
             age, lead, is_shared, origin = _TRAINING.unpack_from(data, offset)
             start = offset + _TRAINING.size
             offset = start + BATCH_SIZE * self._row_size
-            payload = _resize_rows(data[start:offset], TRAINING, count, SLOT_COUNT)
+            payload = data[start:offset]
             step = clock_step - age
             messages.append(Message(TRAINING, step, origin, sender, payload, lead, is_shared))
         for _ in range(flags // _GRADIENT_UNIT & MAX_GRADIENT_COUNT):
             age, lead = _GRADIENT.unpack_from(data, offset)
             start = offset + _GRADIENT.size
             offset = start + self._gradient_size
-            payload = _resize_rows(data[start:offset], GRADIENT, count, SLOT_COUNT)
+            payload = data[start:offset]
             messages.append(Message(GRADIENT, clock_step - age, 0, self._state[0], payload, lead))
-        return tuple(messages)
+        return tuple(map(self._pad_slots, messages) if self._slot_count < SLOT_COUNT else messages)
+
+    def _pad_slots(self, message: Message) -> Message:
+        payload = _resize_rows(message.payload, message.kind, self._slot_count, SLOT_COUNT)
+        return replace(message, payload=payload)

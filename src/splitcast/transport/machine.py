@@ -92,7 +92,8 @@ class PeerMachine:
         """
         budget = HANDSHAKE_BUDGET_FRACTION * self._bucket.budget_bytes_per_s
         self._handshake_bucket.set_budget(budget)
-        self.close_connections(self.edges.keys() - neighbor_ids, now)
+        if removed_ids := self.edges.keys() - neighbor_ids:
+            self.close_connections(removed_ids, now)
         for neighbor_id in self.protocol.list_neighbor_ids():
             if neighbor_id not in neighbor_ids:
                 self.protocol.discard_neighbor(neighbor_id, now)

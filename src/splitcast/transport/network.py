@@ -95,6 +95,7 @@ class PeerNetwork:
 
     def close(self) -> None:
         """Reset all connections and stop listening."""
+        self.machine.close_connections((), read_instant())
         self.machine.set_neighbors((), read_instant())
         self._selector.close()
         self._listener.close()
@@ -103,7 +104,7 @@ class PeerNetwork:
         """A connection ends only with the approval of the certificate that it has presented."""
         site_id, now = configuration.site_id, read_instant()
         site = configuration.manifest.sites[site_id]
-        neighbor_ids = self.machine.protocol.list_neighbor_ids()
+        previous_peers, neighbor_ids = self._peers, self.machine.protocol.list_neighbor_ids()
         self._peers = peers = {
             key: peer for key, peer in configuration.peers.items() if key in neighbor_ids
         }
@@ -113,7 +114,8 @@ class PeerNetwork:
             for key, link in self._list_open_links()
             if self.identity.neighbor_ids.get(link.neighbor_certificate) != key
         ]
-        self.machine.close_connections(revoked_ids, now)
+        if peers != previous_peers:  # an attempt may have a former address or certificate
+            self.machine.close_connections(revoked_ids, now)
         dialers = {
             key: Dialer(site_id, key, list_routes(site, peer), uses_proxy=site.outbound_only)
             for key, peer in peers.items()

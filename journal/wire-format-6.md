@@ -1,0 +1,47 @@
+# Send what changed: wire format 6
+
+**All times here are from a busy 32-core machine (load average 50 to 80),** which inflates CPU times by about half. Counts and shares say more.
+docs/edges.md describes the result.
+
+## Problem
+At 50 neighbors a hub applied 17% of its gradients, at 100 under 1%, and at 150 it was never joint. An edge cost 1,590 B/s, of which 99% of the live embeddings were repeats.
+Every manifest revision replaced the engine and closed all connections.
+
+## The budget
+The bucket refills 43,000 B/s, which is 287 B/s for each of 150 edges. A frame costs 154 bytes before its first byte of content: 88 for TLS, TCP, IP and Ethernet,
+and 66 for acknowledging the neighbor's frame. So 150 edges can have one frame a second and no more, whatever the encoding. That leaves 133 B/s.
+
+| Per edge at 150 neighbors, B/s | Version 5 at the same rates | Version 6 |
+|---|---|---|
+| Packets | 154 | 154 |
+| Header | 71 | 16 |
+| Live embedding or renewal | 124 | 5, and 113 at each change |
+| 15 training embeddings a minute | 56 | 53 |
+| 15 gradients a minute | 56 | 17.5 |
+| Sum | 461 | 246; measured 249 |
+
+Each of the three savings is needed: with any one of them undone, the sum is over 287, or within 1% of it.
+
+## Decisions
+| Choice | Why | Rejected |
+|---|---|---|
+| The decoder of a connection turns a renewal back into its embedding. | It sees every byte in order, so the engine has one kind of live message, and all checks of age apply unchanged. | Keeping the embedding in the engine: a frame that is dropped for its clock or its tag would leave every later renewal without one. |
+| A receiver that lacks an embedding says so in its frames. | TCP loses none, but a buggy sender then heals in one round trip instead of at its next change. | Closing the connection |
+| A short header has differences from the last long one. | No field needs to wrap, and anything that does not fit falls back to the long header. | Differences from the previous frame, whose rounding accumulates |
+| Each frame keeps a version byte. | Without it, half of all misaligned bytes are valid flags, and their times poison the replay filter. It costs 0.35% of the budget. | |
+| Rates, revisions and slot digests travel in frames, not in the Hello. | They change while a connection is open. | |
+| Rates follow from the degree and the budget alone. | Both ends can plan, and a far edge gets what a near one gets. | Sending whatever fits, as before: it favors short round trips, and cannot limit acknowledgments. |
+| A shared embedding travels a set ahead, one position per cycle. | The receiver has it from the batch's first use, which alone updates the correlations. | Sending it within the set, which masks the neighbor in half of the uses |
+| Its gradient comes from one use, on the edge's turn, times 8. | It is at most 3 steps old when applied, like any other. | The sum over all uses: all sums are ready in the last cycle, 86 KB within 4 s. |
+| A frame carries up to 3 gradients. | A large site trains on an edge in 8 consecutive steps of 64, and has a frame in every second. | Extra frames, at 175 B each |
+| Each slot has a digest, and a receiver zeroes those that differ. | There is no state to agree on or to save, and no step without the edge. | An active and a next layout per edge, switched when both have the next. An old layout on one edge beside a new one on another would be overlapping groups. |
+| Both ends of a slow edge run early in the slot. | A renewal of step s + 2 must arrive before s + 3.4, less the round trip. At the end of a slot it cannot. | Not measured without it. |
+
+## Wrong guesses and bugs
+- **A tenth of the budget was lost to a refund.** At 300 ms, leaves got 4 to 6 of a set's 8 gradients in the simulator, with 38 of 43 KB/s used. The first guess was the window, and
+  using the mean of the edges' retransmission counts instead of their maximum changed not one number. In fact a frame prepays an acknowledgment. On an edge with a frame in every second step it was refunded
+  in the next step, into a full bucket, and charged again a step later. Keeping the credit alone gave 8 of 8 on 299 of 300 edges.
+- **A neighbor could delay a step.** The phase followed the edges' rates in both directions. Seed 63 made a buggy neighbor ask for other rates and back, and the check of P8 saw a gap of 0.55 s. The phase now only moves earlier.
+- **The first ladder of rates** halved frames and batches together. At 300 neighbors it chose a frame in 5 steps and left 16% of the budget unused, with 61% of the inputs fresh. Alternating the two gives 4 steps and 75%.
+- **A hub's change of detectors stalled it,** with no connection closed. Of 1.08 s under the profiler, 0.49 computed the slots and 0.18 loaded 150 certificates four times.
+  The slots are now computed on the history thread, and the certificates loaded only when they change.
