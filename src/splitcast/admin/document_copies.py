@@ -41,6 +41,7 @@ _HEADER = "# splitcast document {}, version {}. Keep this line for `splitcast si
 _HEADER_PATTERN = re.compile(r"^# splitcast document (\S+), version (\w+)\..*\n?", re.MULTILINE)
 _EMPTY_CONTENTS = {
     "detectors.toml": b"[detectors]\n",
+    "membership.toml": b"",
     "routes.toml": b"[routes]\n",
     "sources.toml": b"[sources]\n",
 }
