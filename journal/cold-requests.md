@@ -70,3 +70,39 @@ docs/serving-performance.md has the alternating runs: no errors for either serve
 showed the problem (8 machines, not 100), and nginx ran beside the training sites. The generator sent 63-91% of its requests over
 1 ms late, and the medians of both servers are alike, so its machine probably limited the load. Three earlier runs of the sites alone had
 no errors at the hub, and 689 of 32,181, 0 and 0 with aligned polls. The cause of the first was not established.
+
+## A second attempt, over HTTPS, with a target of 1.05
+**It failed: the ratio is 1.24-1.30, against 1.25-1.34 for the code before it.** All figures are from regions of 32 sites at 1,600 requests/s each, which ran at
+the same time as nginx on a machine with a load average of 30 to 80. Ratios within a row of runs repeat within about 0.03.
+
+| `perf` samples at equal rates | Kernel | OpenSSL and libc | CPython and uvloop, or nginx |
+|---|---|---|---|
+| Site | 2,707 | 3,947 | about 6,900 |
+| nginx | 2,692 | 4,632 | 2,634 |
+
+The roofline is a `data_received` that decrypts, encrypts a stored whole-site response and writes it, with no check at all. It has a ratio of 0.94-1.05. So the target
+leaves about 6 µs for everything that a server has to do, and today that takes 24:
+
+| Work | µs each | µs per request |
+|---|---|---|
+| A subset, beyond a whole site | 19 | 9.7 |
+| Checking the version, the deadline and the request's bytes | | about 5 |
+| The first request after a step | 90 | 3.6 |
+| Timers | 40-70 | 2 |
+| New values, flags and the general path | | 0.7 |
+
+The rest, about 3 µs, was not attributed.
+
+| Change, in the order tried | Ratio without | With | |
+|---|---|---|---|
+| The publication in parts, and several servers | 1.37, 1.43, 1.31, 1.30 | 1.39, 1.46, 1.32, 1.32 | A loss of 1.5% |
+| OpenSSL's methods without their Python wrappers, a read buffer of the input's size, and the table of lengths again | 1.28, mean of 6 | 1.28 | No gain alone; the next row uses them |
+| A prototype that answers in the frame that decrypts | 1.21, 1.38, 1.27, 1.28 | 1.16, 1.29, 1.17, 1.23 | Kept, with its error handling. The finished code seems to gain only half as much. |
+| Also the whole-site check in that frame | the same | 1.17, 1.31, 1.19, 1.21 | No gain |
+
+A thin `epoll` loop was not built again. All time outside `data_received`, with the kernel's wake-up and `read`, was about 15 of 118 µs, and serving-event-loop.md found 2%.
+Sleeping between batches would save up to 7% by arithmetic, but would hold a client that sends one request at a time to a few hundred a second.
+
+A server has 15 to 16 MB of private memory, before and after. Nearly all of it is pages that it copied from its parent by writing reference counts. `gc.freeze` before
+the launcher's forks saved 0.4 MB of it and 1.2 MB of the worker's in one run, and the new modules took that back. Filling the allocator's free blocks before the fork, and creating
+a TLS context there, gained nothing.

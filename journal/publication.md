@@ -38,3 +38,13 @@ references, of 24 bytes a block. **Encoding every block costs the worker twice a
   Keeping the flags' text, and joining the entries in their stored order, left 1.3 ms.
 - A cached head assumed that an unchanged content meant an unchanged layout. But the layout is shared, and another client may have moved it to the fallback and left it
   there. That was found by reading, before it ran; `test_subset_has_the_joint_values_again_after_another_client_got_the_fallback` covers it.
+- The first version dropped the cache of whole-site responses, and sent every request through a list of rows. A small site as CSV then cost 31 µs instead of 4. The cache is back.
+  **A subset with `horizons` or `include` still costs 11 µs instead of 6,** for finding its blocks. Named tokens now use the cached heads instead of that path.
+
+## Streams
+An event of 10 detectors at the hub cost 59-61 µs of CPU time, and the timer that looked for changes ran every 100 ms. The timer now runs every 5 ms from 256 streams on.
+A stream keeps its flags' text and uses the layout's own key objects. That took the Python part from 25 to 17-20 µs, and the whole to 52-54. At a small site it is 32-36 µs,
+which is 160 to 180 ms for 5,000 streams a core. These were measured on a busy machine, so the target of 200 ms is open, and at the hub it is unlikely.
+
+Every change still visits every stream, to compare its blocks' digests. With the events themselves, 5,000 streams keep a hub's server 27% busy. An index of the
+streams by block would remove the visits, and was not built.

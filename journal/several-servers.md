@@ -34,3 +34,15 @@ Resetting every connection of a full site would lock out its feed, and a server 
 and answers one request on each. That bounds the handshakes at about a fifth of a core. A feed on the same host as thousands of refused clients still has to retry.
 
 An idle connection is replaced after 20 s. Clients that poll less often can still replace each other, but at 650 handshakes a second at most.
+
+With a limit of 4,000 descriptors, 4,500 clients at one request a second used 0.3 cores, and none of 90,112 requests failed. The generator sends a request on any open
+connection, so it hides the refusals. **Clients beyond the cap that never send a request still replace each other,** as fast as they reconnect, with whatever time the
+requests leave for handshakes. A generator that opened 16,000 such connections to one process never finished connecting.
+
+## Checks
+- `tests/end_to_end/test_several_servers.py` caught each of three planted defects: a server that ignores its lease's expiry, an extra server that keeps its tokens, and a
+  forwarded post whose timeout starts anew.
+- The fault harness found no violated promise with `--servers 3` (extra servers killed and paused, workers killed, the main server paused, an old disk), nor with
+  `--replicas --servers 2` (the first two; the trainer paused, killed and isolated; a follower isolated). Those were single short runs of 4 and 2 sites.
+- Under contention for the cores, a saturated process gets less than 85% of one, so the site added only two processes of a possible three. Counting the time in the run
+  queue would add more processes exactly when the machine is overloaded, so it does not count.
