@@ -211,6 +211,11 @@ class ForecastPublisher:
             ]
             self.publish(self._build_publication(snapshot._replace(live_messages=messages), now))
 
+    def get_inputs(self) -> ModelInputs:
+        """While these stay equal, forecasts and their fallbacks differ only in their tags."""
+        assert self._publication is not None
+        return self._publication.inputs
+
     def get_expiry_time(self) -> float:
         """Return the monotonic time at which an input of the current forecast becomes stale."""
         assert self._publication is not None

@@ -1,16 +1,19 @@
 """Writes the worker's state to the record that its server reads."""
 
-import math
 import time
 from collections.abc import Callable
 
 from msgspec import msgpack
 
+from splitcast.engine.publisher import ModelInputs
+from splitcast.ipc.forecast_content import Parts
 from splitcast.ipc.publication import Publication, PublicationEncoder, encode_counters
 from splitcast.ipc.shared_publication import PublicationWriter
 from splitcast.ipc.shared_record import SharedRecord
+from splitcast.schema.forecast import Forecast
 from splitcast.schema.status import SiteStatus
 from splitcast.system.clocks import read_monotonic
+from splitcast.transport.network import PeerNetwork
 from splitcast.worker.runtime import SiteRuntime
 
 # Each one tells the server that the worker is not hung. A new reading must be served within 1 s.
@@ -30,6 +33,8 @@ class RecordPublisher:
         self._writer, self._runtime = PublicationWriter(record), runtime
         self._build_status = build_status
         self._encoder = PublicationEncoder()
+        self._inputs: ModelInputs | None = None  # of `_contents`
+        self._contents: tuple[Parts, Parts] = (), ()
         self._status, self._status_expiry = b"", 0.0
         self._status_key: object = None
 
@@ -38,49 +43,52 @@ class RecordPublisher:
         self._status_expiry = 0.0
 
     def publish_state(self) -> Publication:
-        engine, network, now = self._runtime.engine, self._runtime.network, read_monotonic()
-        publisher, expiry_time = engine.serving_publisher, math.inf
+        runtime, now = self._runtime, read_monotonic()
+        network, publisher = runtime.network, runtime.engine.serving_publisher
         forecast = publisher.get_forecast(now, time.time()) if network else None
         if network and forecast:
-            contents = self._encoder.encode_contents(publisher.get_fallback_forecast(), forecast)
-            expiry_time = publisher.get_expiry_time()
-            # With the strict fallback, a neighbor's freshness need not change the forecast.
-            messages = publisher.snapshot.live_messages if publisher.snapshot else []
-            status_key = (
-                (forecast.origin, forecast.latest_reading, forecast.detector_flags),
-                (
-                    forecast.missing_neighbors,
-                    publisher,
-                    engine.history.version,
-                    engine.commit_error,
-                ),
-                [(edge.state, edge.error) for edge in network.edges.values()],
-                [neighbor.terms for neighbor in engine.neighbors.values()],
-                [message is None for message in messages],
-            )
-            live_steps = {
-                key: message.step
-                for key in forecast.missing_neighbors
-                if key in engine.neighbors and (message := engine.neighbors[key].live_message)
-            }
-            publication = Publication(
-                *contents,
-                self._encode_status(status_key, now),
-                encode_counters(engine.checkpoint, network.bytes_sent, live_steps),
-                forecast.step,
-                forecast.neighbor_steps,
-                expiry_time,
-                publication_time=now,
-            )
+            publication = self._build_publication(forecast, network, now)
         else:
-            status = self._encode_status(now if network else engine, now)
+            status = self._encode_status(now if network else runtime.engine, now)
             publication = Publication(status=status, publication_time=now)
         self.refresh_time = now + MAX_PUBLICATION_PERIOD_S
         self._writer.advance_publication(publication)
         if forecast:  # a step can be longer than an interval, so each publication is a candidate
-            self._runtime.detector_flags = forecast.detector_flags
-            self._runtime.record_forecast(lambda: forecast, publisher.get_fallback_forecast)
+            runtime.detector_flags = forecast.detector_flags
+            runtime.record_forecast(lambda: forecast, publisher.get_fallback_forecast)
         return publication
+
+    def _build_publication(
+        self, forecast: Forecast, network: PeerNetwork, now: float
+    ) -> Publication:
+        engine = self._runtime.engine
+        publisher, neighbors = engine.serving_publisher, engine.neighbors
+        if (inputs := publisher.get_inputs()) != self._inputs:
+            fallback, self._inputs = publisher.get_fallback_forecast(), inputs
+            self._contents = self._encoder.encode_contents(fallback, forecast)
+        # With the strict fallback, a neighbor's freshness need not change the forecast.
+        messages = publisher.snapshot.live_messages if publisher.snapshot else []
+        status_key = (
+            (forecast.origin, forecast.latest_reading, forecast.detector_flags),
+            (forecast.missing_neighbors, publisher, engine.history.version, engine.commit_error),
+            [(edge.state, edge.error) for edge in network.edges.values()],
+            [neighbor.terms for neighbor in neighbors.values()],
+            [message is None for message in messages],
+        )
+        live_steps = {
+            key: message.step
+            for key in forecast.missing_neighbors
+            if key in neighbors and (message := neighbors[key].live_message)
+        }
+        return Publication(
+            *self._contents,
+            self._encode_status(status_key, now),
+            encode_counters(engine.checkpoint, network.bytes_sent, live_steps),
+            forecast.step,
+            forecast.neighbor_steps,
+            publisher.get_expiry_time(),
+            publication_time=now,
+        )
 
     def _encode_status(self, key: object, now: float) -> bytes:
         if now >= self._status_expiry or key != self._status_key:
