@@ -21,6 +21,7 @@ from splitcast.cluster.history import generate_site_history
 from splitcast.errors import InputError
 from splitcast.ingest.samples.timestamps import format_timestamp
 from splitcast.region.manifest_file import MANIFEST_FILE
+from splitcast.region.membership import CARD_FILE
 from splitcast.schema.readings import ReadingParts
 from splitcast.storage.common.checksums import add_checksum
 from splitcast.storage.common.commit_marker import open_version_marker
@@ -265,19 +266,24 @@ def test_interrupted_changes_are_listed_as_such(site, is_undone):
     assert "partly" not in invoke_command("changes", site)
 
 
+def rename_detector(site, old_id, new_id):
+    for path in (site / CARD_FILE, site / MANIFEST_FILE):
+        path.write_text(path.read_text().replace(f'"{old_id}"', f'"{new_id}"'))
+
+
 def test_retired_detector_keeps_its_readings_under_both_ids(site, tmp_path):
     def read_rows(*options):
         lines = invoke_command("export", site, *options).splitlines()
         return sorted(line for line in lines if "a," in line)
 
     invoke_command("backup", site, tmp_path / "backup.zip")
-    manifest = (site / MANIFEST_FILE).read_text().replace('"b"', '"north/b"')
-    (site / MANIFEST_FILE).write_text(manifest.replace('"a"', '"north/a"'))
+    rename_detector(site, "b", "north/b")
+    rename_detector(site, "a", "north/a")
     end = format_timestamp(START + 600)
     invoke_command("delete", site, "--detectors", "north/a", "--end", end, "--yes")
     expected = read_rows()
     assert len(expected) == 170
-    (site / MANIFEST_FILE).write_text(manifest.replace('"a"', '"north/c"'))
+    rename_detector(site, "north/a", "north/c")
     for _ in range(2):
         assert read_rows() == expected
         assert read_rows("--detectors", "north/a") == read_rows("--detectors", "a") == expected
@@ -289,8 +295,7 @@ def test_retired_detector_keeps_its_readings_under_both_ids(site, tmp_path):
 
 def test_import_stops_if_the_ids_are_qualified_before_its_consent(site, tmp_path, monkeypatch):
     def qualify_ids(*_):
-        path = site / MANIFEST_FILE
-        path.write_text(path.read_text().replace('"a"', '"north/a"'))
+        rename_detector(site, "a", "north/a")
 
     monkeypatch.setattr("splitcast.cli.readings.require_consent", qualify_ids)
     with pytest.raises(InputError, match="repeat"):

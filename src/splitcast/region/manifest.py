@@ -3,7 +3,7 @@
 import hashlib
 from typing import Annotated
 
-from msgspec import Meta, Struct, json
+from msgspec import Meta, Struct, json, to_builtins
 from msgspec.structs import replace
 
 from splitcast.schema.quantities import (
@@ -14,6 +14,7 @@ from splitcast.schema.region_parameters import RegionParameters
 
 MANIFEST_VERSION = 2
 DEFAULT_RELAY_PORT = 443
+_FORMAT_2_FIELDS = ("endorsements", "outbound_only", "relays", "revoked")  # of a SiteEntry
 
 Revision = Annotated[int, Meta(ge=0, lt=2**32)]
 
@@ -68,9 +69,16 @@ def get_published_manifest(manifest: Manifest) -> Manifest:
 
 
 def compute_manifest_digest(manifest: Manifest) -> str:
-    """Identify the content apart from the revisions, which also count changes to other sites."""
-    manifest = get_published_manifest(manifest)
-    content = replace(manifest, format_version=MANIFEST_VERSION, revision=0, removal_revision=0)
+    """Identify the content apart from the revisions, which also count changes to other sites.
+
+    A manifest that uses no field of format 2 has the digest that earlier releases report for it.
+    """
+    published = get_published_manifest(manifest)
+    content = to_builtins(replace(published, format_version=1, revision=0, removal_revision=0))
+    for entry in content["sites"].values():
+        for name in _FORMAT_2_FIELDS:
+            if not entry[name]:
+                del entry[name]
     return hashlib.sha256(json.encode(content, order="sorted")).hexdigest()[:16]
 
 

@@ -23,6 +23,7 @@ from splitcast.errors import CorruptStoreError, InputError, StorageError
 from splitcast.model.parameters import SHIPPED_WEIGHTS, resolve_weights_source
 from splitcast.region.documents import has_document_cache
 from splitcast.region.manifest_file import MANIFEST_FILE
+from splitcast.region.membership import CARD_FILE
 from splitcast.settings.replica_settings import (
     REPLICA_KEY_FILE,
     REPLICATION_IDENTITY_FILE,
@@ -369,7 +370,7 @@ def _check_same_site(staging: Path, site_directory: Path) -> SiteConfiguration:
         )
 
     expected = describe_site(load_site_configuration(staging))
-    for name in (SETTINGS_FILE, MANIFEST_FILE):
+    for name in (SETTINGS_FILE, MANIFEST_FILE, CARD_FILE):
         if site_directory != staging and (site_directory / name).exists():
             shutil.copyfile(site_directory / name, staging / name)
     if has_document_cache(site_directory):
