@@ -64,3 +64,12 @@ def test_origin_after_a_pause_moves_once_all_blocks_have_it(driver, read_origins
     driver.run_steps(2)
     assert driver.get_forecast().origin == START_WALL + 600
     assert read_origins == [START_WALL + 600] * BLOCK_COUNT
+
+
+@pytest.mark.parametrize(("delay_s", "is_shed"), [(0.12, False), (0.4, True)])
+def test_step_that_waited_for_one_publication_keeps_its_update(driver, delay_s, is_shed):
+    shed_count = driver.engine.checkpoint.shed_count
+    for _ in range(12):
+        driver.advance_time(driver.engine.get_next_step_time() - driver.now.monotonic + delay_s)
+        driver.run_steps()
+    assert (driver.engine.checkpoint.shed_count > shed_count) == is_shed

@@ -294,9 +294,9 @@ class Engine:
             publisher.discard_neighbor(neighbor_id, now)
 
     def _get_lateness(self, monotonic: float) -> float:
-        """Return the step periods since the step was due."""
+        """Return the step periods since the step was due, without the blocks' expected delay."""
         lateness_s = max(monotonic - self._due_time, 0.0) if self.options.sheds_updates else 0.0
-        return lateness_s / self.clock.step_period_s
+        return max(lateness_s / self.clock.step_period_s - self.publisher.expected_delay_periods, 0)
 
     def _count_unknown_removal(self) -> None:
         """Without its last checkpoint, the site cannot tell whether it has lost a reading."""

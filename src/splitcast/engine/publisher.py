@@ -38,6 +38,9 @@ ORIGIN_DELAY_RANGE_S = (2.0, 5.0)
 MAX_ORIGIN_LAG_S = 900
 # One publication forecasts at most this many blocks from new readings, which takes about 0.1 s.
 MAX_REFRESHED_BLOCK_COUNT = 6
+# A step may have to wait for such a publication, for this many periods per further block. That is
+# no shortage of CPU time, so it is no reason to shed updates.
+BLOCK_DELAY_PERIODS = 0.07
 # A larger site forecasts the next origin ahead, in this multiple of the steps that its blocks need.
 ORIGIN_LEAD_FACTOR = 1.5
 
@@ -99,6 +102,8 @@ class ForecastPublisher:
         slice_count = (len(history.blocks) - 1) // MAX_REFRESHED_BLOCK_COUNT
         lead_s = min(ORIGIN_LEAD_FACTOR * slice_count * clock.step_period_s, interval_s / 2)
         self._origin_lead_s = 0 if self._parameters.replay else lead_s
+        further_count = min(len(history.blocks) - 1, MAX_REFRESHED_BLOCK_COUNT)
+        self.expected_delay_periods = BLOCK_DELAY_PERIODS * further_count
         self._block_rows = history.block_columns if isinstance(history, SiteHistory) else ()
         self._publication: PreparedForecast | None = None
         self._fallback: tuple[PreparedForecast, Forecast] | None = None
