@@ -58,7 +58,7 @@ A block is rebuilt from the store, whose chunks have all detectors. So a new det
 
 ## The store
 
-A post that only adds cells to a chunk of 32 KB or more is stored as a record of its own, an appendix. Readers merge them, and every other write replaces them, so the state machine's rules are unchanged.
+A post to one of the two newest chunks, if that has 32 KB or more, is stored as a record of its own, an appendix. Readers merge them, and every other write replaces them, so the state machine's rules are unchanged.
 Chunks per group of detectors would also make corrections cheap. They would change backups, restores, salvage and undo, and need a migration of every store.
 
 | A post of 13 of 2,000 detectors | Passed to `write` | `write_bytes` |
@@ -67,7 +67,18 @@ Chunks per group of detectors would also make corrections cheap. They would chan
 | Replaced values are also dropped from the page cache | 41 KB | 55 KB |
 
 The surprise was the one of [the step log](step-log.md): Linux caches a large write in large folios, and counts a whole folio when LMDB reuses one of its pages. The history files are written in pieces of 64 KB for the same reason.
-At 100 posts a minute, 55 KB are 7.9 GB a day, nearly all of it LMDB's own pages. A correction still rewrites its chunk and that chunk's layers: 1.6 MB at 2,000 detectors, and so 16 MB at 20,000.
+At 100 posts a minute, 55 KB are 7.9 GB a day, nearly all of it LMDB's own pages. A correction of an older chunk still rewrites it and its layers: 1.6 MB at 2,000 detectors, and so 16 MB at 20,000.
+
+At first only posts of new cells were appended. That made overload collapse at 20,000 detectors: after one timeout a feed sent its rows again with the next minute's, each such post rewrote 6 to 16 MB in 0.3 CPU seconds,
+and more posts timed out. Dropping the equal cells would have changed the rules, since a repetition gets a new stamp. Instead the unchanged rules now run on just the cells that a post covers, and their new layers are appended.
+
+| 400 posts of 133 of 13,300 detectors, in the second half of a chunk | CPU per post, ms | GB a day at 100 posts a minute |
+|---|---|---|
+| A new minute | 4.8 | 4.6 |
+| With the previous minute again | 14.8 | 8.6 |
+| With other values for the previous minute | 21.7 | 15.9 |
+
+All tests of the store, its backups and its endpoint were also run with every chunk appended to. One failed, because an appendix skipped the renaming of aliases; such a post now rewrites the chunk.
 
 Opening a store prefetched its last 1,350 large values, which is 10 GB here. It now prefetches 64 MB, and a large chunk is prefetched when it is read.
 

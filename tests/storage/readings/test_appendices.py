@@ -29,7 +29,8 @@ def run_random_operations(store, seed):
     for number in range(160):
         minute = number // 2 - choice.choice([0, 0, 0, 1, 5, 40])
         keys = tuple(choice.sample(DETECTOR_IDS, choice.randint(1, 2)))
-        values = dict.fromkeys(choice.sample(["flow", "speed"], choice.randint(1, 2)), number)
+        value = choice.choice([7, 7, number])  # often a repetition
+        values = dict.fromkeys(choice.sample(["flow", "speed"], choice.randint(1, 2)), value)
         block = create_block(range(minute, minute + choice.choice([1, 1, 2])), keys, **values)
         match choice.choice(["post"] * 20 + ["import", "delete", "undo"]):
             case "import":
@@ -105,3 +106,12 @@ def test_salvage_keeps_the_intact_posts_and_reports_the_other(store, tmp_path, d
         target.verify_content()
         assert get_cells(*target.read_blocks()) == expected
     assert len(losses.reading_spans) == bool(damaged_key)
+
+
+def test_repetition_and_correction_are_appended_and_can_be_undone(store):
+    for flow in (101, 5, 6):
+        store.write_block(create_block([0], "b", flow=flow), imported=False)
+    assert count_appendices(store) == 8 and store.verify_content() == 1
+    for change, expected in zip(reversed(store.list_changes()), (5, 101), strict=True):
+        run_operations(store.apply_operation, ChangePlanner(store, 1).plan_reversal(change, True))
+        assert get_cells(*store.read_blocks())[0, "b"] == expected

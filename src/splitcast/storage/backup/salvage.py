@@ -230,7 +230,7 @@ class _Salvage:
         own = [item for item in own if item.content.version <= last_version]
         if len(own) <= current[-1].position or last_version < (version or 0):
             self.lost_indexes.add(index)
-        return [*layers, *(Layer("", item.content) for item in own)]
+        return [*layers, *(layer for item in own for layer in item.list_layers())]
 
     def _recover_layers(self, records: Records, index: int, version: int | None) -> list[Layer]:
         """An older copy of a corrupt chunk is used unless readings were removed since."""

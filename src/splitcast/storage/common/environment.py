@@ -23,7 +23,12 @@ from splitcast.storage.common.lock_file import (
     create_mapped_file,
     remove_unsafe_lock_file,
 )
-from splitcast.storage.common.page_cache import evict_offsets, find_large_value, prefetch_offsets
+from splitcast.storage.common.page_cache import (
+    evict_offsets,
+    find_large_value,
+    list_rewritten_offsets,
+    prefetch_offsets,
+)
 from splitcast.storage.common.structure import StructureError, read_meta_page, verify_pages
 from splitcast.system.files import sync_directory
 
@@ -148,6 +153,11 @@ class Environment:
         with suppress(OSError), self._data_path.open("rb", 0) as file:
             for offsets in values:
                 evict_offsets(file.fileno(), offsets)
+
+    def evict_rewritten_pages(self) -> None:
+        """Call it before many small commits. An import or a copy has cached large folios."""
+        with suppress(OSError), self._data_path.open("rb", 0) as file:
+            self.evict_values(list_rewritten_offsets(file.fileno(), self._map_size))
 
     def unmap_pages(self) -> None:
         """Replace the memory map, so that pages read once do not stay in the resident set.

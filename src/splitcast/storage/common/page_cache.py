@@ -12,6 +12,8 @@ from splitcast.storage.common.structure import (
     OVERFLOW_NODE,
     PREFETCH_SIZE,
     StructureError,
+    list_tree_pages,
+    list_unused_pages,
     read_meta_page,
 )
 
@@ -53,6 +55,18 @@ def evict_offsets(descriptor: int, offsets: range) -> None:
     start = offsets.start // MAX_FOLIO_SIZE * MAX_FOLIO_SIZE
     stop = -(-offsets.stop // MAX_FOLIO_SIZE) * MAX_FOLIO_SIZE
     os.posix_fadvise(descriptor, start, stop - start, os.POSIX_FADV_DONTNEED)
+
+
+def list_rewritten_offsets(descriptor: int, map_size: int) -> list[range]:
+    """Return the folios with the pages that commits will rewrite: meta, tree and free pages."""
+    with suppress(StructureError, OSError):
+        meta = read_meta_page(descriptor, map_size)
+        numbers = list_unused_pages(descriptor, meta, int(meta["commit_id"]))
+        numbers |= list_tree_pages(descriptor, meta) | {int(meta["last_page"])}
+        folio_page_count = MAX_FOLIO_SIZE // int(meta["free"]["page_size"])
+        indexes = {number // folio_page_count for number in numbers}
+        return [range(x * MAX_FOLIO_SIZE, (x + 1) * MAX_FOLIO_SIZE) for x in indexes]
+    return []
 
 
 def _read_nodes(page: bytes) -> list[tuple[bytes, int, int, bytes]]:

@@ -1,6 +1,6 @@
 """Decides whether a post is stored beside a large chunk, which then is not rewritten.
 
-An appendix has only cells that the chunk lacks, so it changes no other reading and needs no undo.
+Such a post is applied to only the cells that it covers, and its new layers become an appendix.
 `Records` merges a chunk with its appendices for every reader, and any other write of the chunk
 replaces them. journal/large-history.md has the gain.
 """
@@ -8,11 +8,13 @@ replaces them. journal/large-history.md has the gain.
 from collections.abc import Mapping, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from splitcast.schema.readings import ReadingBlock
 from splitcast.storage.readings.chunks import Chunk, select_times
-from splitcast.storage.readings.layers import Layer
+from splitcast.storage.readings.layers import Layer, combine_layers
 from splitcast.storage.readings.records import Records
+from splitcast.storage.readings.stamps import decode_chunk, encode_chunk, find_newest_stamp
 
 MIN_CHUNK_BYTES = 32_768  # a smaller chunk costs little more than the other pages of a commit
 MAX_APPENDIX_COUNT = 400  # a reader merges so many in about 50 ms
@@ -20,24 +22,42 @@ MAX_APPENDIX_COUNT = 400  # a reader merges so many in about 50 ms
 OPEN_CHUNK_COUNT = 2
 
 
-def can_append(
-    records: Records, index: int, new_layers: Sequence[Layer], aliases: Mapping[str, str]
-) -> bool:
+def select_covered_layers(
+    records: Records,
+    index: int,
+    new_layers: Sequence[Layer],
+    aliases: Mapping[str, str],
+) -> list[Layer] | None:
+    """Return the chunk's layers within the cells of a post, or None if it must be rewritten.
+
+    A post may cover only older cells. Readers merge no tombstones, so a newer one would be lost.
+    """
     if any(layer.period_s for layer in new_layers) or new_layers[0].content.imported:
-        return False
-    if records.count_appendices(index) >= MAX_APPENDIX_COUNT:
-        return False
+        return None
     base = records.read_base_chunk(index)
     if base is None or base.count_value_bytes() < MIN_CHUNK_BYTES:
-        return False
+        return None
+    latest_index = records.find_latest_chunk_start() // records.chunk_span_s
+    if index <= latest_index - OPEN_CHUNK_COUNT:
+        return None
+    if records.count_appendices(index) >= MAX_APPENDIX_COUNT:
+        return None
     layers = records.read_base_layers(index, base)
     if any(layer.period_s for layer in layers):
-        return False
+        return None
     block = new_layers[0].content.get_block()
-    detector_ids = {*block.detector_ids, *aliases}
-    appended = records.read_appendices(index, block.timestamps.item(0))
-    contents = [*(layer.content for layer in layers), *(item.content for item in appended)]
-    return not any(_has_common_cell(content, block, detector_ids) for content in contents)
+    for appendix in records.read_appendices(index, block.timestamps.item(0)):
+        layers += appendix.list_layers()
+    if aliases and any(aliases.keys() & {*x.content.get_block().detector_ids} for x in layers):
+        return None  # the write renames those columns
+    detector_ids, covered = {*block.detector_ids}, []
+    for layer in (item for item in layers if _has_common_cell(item.content, block, detector_ids)):
+        stored = decode_chunk(layer.content)
+        if content := encode_chunk(stored.align_cells(block), layer.content.imported):
+            if find_newest_stamp(content) >= find_newest_stamp(new_layers[0].content):
+                return None
+            covered.append(replace(layer, content=content))
+    return combine_layers(covered, records.interval_s)
 
 
 def merge_oldest_appendices(records: Records, written_index: int) -> None:

@@ -48,13 +48,21 @@ class ChunkWrite:
     """
 
     def __init__(
-        self, records: Records, index: int, aliases: dict[str, str], is_appendix: bool = False
+        self,
+        records: Records,
+        index: int,
+        aliases: dict[str, str],
+        covered_layers: list[Layer] | None = None,
     ) -> None:
-        """With `is_appendix`, the chunk counts as empty, and the write may have no change."""
-        self._records, self._index, self._is_appendix = records, index, is_appendix
-        self._stored = None if is_appendix else records.read_chunk(index)
+        """`covered_layers` stand for the chunk in a post that is to become an appendix."""
+        self._records, self._index, self._is_appendix = records, index, covered_layers is not None
+        if covered_layers is None:
+            self._stored = records.read_chunk(index)
+            stored_layers = records.read_layers(index, self._stored)
+        else:
+            self._stored = compute_readings(covered_layers, records.interval_s)
+            stored_layers = covered_layers
         self.previous = self.merged = self._stored and rename_detectors(self._stored, aliases)
-        stored_layers = [] if is_appendix else records.read_layers(index, self._stored)
         self.layers = rename_layers(stored_layers, aliases)
         self.new_layers: list[Layer] = []
         self._aliases = aliases
@@ -70,14 +78,10 @@ class ChunkWrite:
     def commit_layers(self, change_id: str, is_post: bool = False) -> None:
         """Store the new layers. A post's change gets only the cells that it changes."""
         interval_s = self._records.interval_s
-        if self._is_appendix:
-            assert self.merged and not change_id
-            self._records.write_appendix(self._index, self.merged)
-            return
         is_plain = all(layer.content is self.previous for layer in self.layers) and not any(
             layer.period_s for layer in self.new_layers
         )
-        if is_plain and self.merged and not change_id:  # the live feed's case needs one merge only
+        if is_plain and self.merged and not (change_id or self._is_appendix):  # one merge suffices
             self._write_chunk(self.merged, [Layer("", self.merged)])
             return
         own, final = (self.new_layers, []) if change_id else ([], self.new_layers)
@@ -89,7 +93,11 @@ class ChunkWrite:
         if is_revision_id(change_id):
             self._write_revision(Revision(self._index, change_id, own))
             own = _set_change_id(own, REVISIONS_ID)
-        self._write_chunk(self.merged, combine_layers([*self.layers, *own, *final], interval_s))
+        if self._is_appendix:
+            layers = [*own, *final] if own else []
+            self._records.write_appendix(self._index, self.new_layers[0].content, layers)
+        else:
+            self._write_chunk(self.merged, combine_layers([*self.layers, *own, *final], interval_s))
 
     def is_superseded(self) -> bool:
         """Return whether a write with a later stamp hides a cell of the new layers."""

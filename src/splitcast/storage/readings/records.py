@@ -4,7 +4,7 @@ Readings are grouped into chunks of CHUNK_INTERVALS consecutive intervals, so th
 only the chunks that it touches. All records share one LMDB database and are told apart by key
 prefix. Every value has a checksum.
 
-    a CHUNK_INDEX TIME VERSION    an appendix: readings up to TIME that the c record lacks
+    a CHUNK_INDEX TIME VERSION    an appendix: a post with readings up to TIME
     c CHUNK_INDEX            the current readings, apart from those of appendices
     e CHUNK_INDEX            present if the chunk has no imported readings, so that it may expire
     f CHANGE_ID              a change that can no longer be undone
@@ -125,6 +125,10 @@ class Appendix(Struct, frozen=True):
     base_version: int  # of the c record
     position: int  # among the appendices of that record
     content: Chunk
+    layers: list[Layer] = []  # into which `content` is divided, if it has a change
+
+    def list_layers(self) -> list[Layer]:
+        return self.layers or [Layer("", self.content)]
 
     def get_key(self) -> bytes:
         last_timestamp = self.content.get_last_timestamp()
@@ -253,10 +257,6 @@ class Records:
         self.require_consistency(self.has_key(get_key(VERSION_PREFIX, chunk.version, index)))
         return chunk
 
-    def has_chunk(self, index: int) -> bool:
-        """Return whether the chunk has any content. It reads only keys."""
-        return bool(self.list_chunk_indexes(start := index * self.chunk_span_s, start + 1))
-
     def read_base_chunk(self, index: int) -> Chunk | None:
         """Return the chunk without its appendices."""
         self.read_count += 1
@@ -282,8 +282,15 @@ class Records:
     def find_oldest_appended_index(self) -> int | None:
         return next(map(decode_integer, self._scan_keys(APPENDIX_PREFIX)), None)
 
-    def write_appendix(self, index: int, content: Chunk) -> None:
-        """Add readings to an existing chunk that has none of their cells."""
+    def write_appendix(self, index: int, content: Chunk, layers: list[Layer]) -> None:
+        """Add readings to an existing chunk. The arguments are the fields of `Appendix`."""
+        if layers and not self.has_key(layers_key := get_key(LAYERS_PREFIX, index)):
+            # An undo finds its chunks by their layers records.
+            base = self.read_base_chunk(index)
+            assert base
+            entry = _StoredLayer("", False, base.imported, None, WHOLE_INTERVALS, base.stamps)
+            stamp = self.metadata.stamp
+            self._write_record(layers_key, StoredLayers([entry], [], index, base.version, stamp))
         keys = list(self._scan_keys(prefix := get_key(APPENDIX_PREFIX, index)))
         if keys:
             newest_key = prefix + max(keys, key=lambda key: key[INTEGER_SIZE:])
@@ -296,7 +303,7 @@ class Records:
             base_version = version = base.version
         self.require_consistency(self.has_key(get_key(VERSION_PREFIX, version, index)))
         content = replace(content, version=self._advance_version(index, version))
-        appendix = Appendix(index, base_version, len(keys), content)
+        appendix = Appendix(index, base_version, len(keys), content, layers)
         checksum = self._write_record(appendix.get_key(), appendix)
         self.transaction.put(
             get_key(VERSION_PREFIX, content.version, index), add_checksum(checksum)
@@ -307,7 +314,7 @@ class Records:
         if not (self.count_appendices(index) and self.has_key(get_key(LAYERS_PREFIX, index))):
             return self.read_base_layers(index, current)
         layers = self.read_base_layers(index, self.read_base_chunk(index))
-        layers += [Layer("", item.content) for item in self.read_appendices(index)]
+        layers += chain.from_iterable(map(Appendix.list_layers, self.read_appendices(index)))
         return combine_layers(layers, self.interval_s)
 
     def read_base_layers(self, index: int, current: Chunk | None) -> list[Layer]:

@@ -5,7 +5,7 @@ from itertools import count
 import xxhash
 from msgspec.structs import replace
 
-from splitcast.storage.readings.appendices import can_append, merge_oldest_appendices
+from splitcast.storage.readings.appendices import merge_oldest_appendices, select_covered_layers
 from splitcast.storage.readings.chunk_write import ChunkWrite, split_into_layers
 from splitcast.storage.readings.chunks import Chunk, count_differences, create_tombstones
 from splitcast.storage.readings.layers import BARRIERS, Layer, can_expire, mark_layers
@@ -116,16 +116,15 @@ class StateMachine:
         )
         stamp, writes = request.stamp | POST_BIT, []
         layers_by_index = self._split_operation(operation, stamp)
-        # Any other post may need a change, which has all of its chunks.
-        is_appendix = not (earlier or operation.is_split) and all(
-            can_append(records, index, new_layers, operation.aliases)
-            or not records.has_chunk(index)
-            for index, new_layers in layers_by_index.items()
-        )
+        # The change of any other post would be no revision, and so need its chunks' own layers.
+        may_append = not (earlier or is_legacy or operation.is_split)
         for index, new_layers in layers_by_index.items():
-            write = ChunkWrite(
-                records, index, operation.aliases, is_appendix and records.has_chunk(index)
+            covered_layers = (
+                select_covered_layers(records, index, new_layers, operation.aliases)
+                if may_append
+                else None
             )
+            write = ChunkWrite(records, index, operation.aliases, covered_layers)
             if earlier and is_legacy:
                 new_layers = remove_written_cells(new_layers, write.layers, stamp)
             if new_layers:

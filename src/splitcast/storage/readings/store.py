@@ -13,6 +13,7 @@ import numpy as np
 from splitcast.errors import StorageError
 from splitcast.schema.readings import ReadingBlock
 from splitcast.storage.common.environment import Environment
+from splitcast.storage.common.structure import MAX_PREFETCH_BYTES
 from splitcast.storage.readings.chunks import (
     CHUNK_INTERVALS,
     Chunk,
@@ -96,6 +97,8 @@ class ReadingStore:
         try:
             with self.open_records() as records:
                 self._summary = _Summary(-1, records.metadata, None)
+            if exclusive_reads and self.environment.count_used_bytes() > MAX_PREFETCH_BYTES:
+                self.environment.evict_rewritten_pages()  # only a worker reads exclusively
         except StorageError:
             self.close()
             raise
