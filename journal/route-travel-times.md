@@ -31,8 +31,13 @@ minimize the pinball loss at 10% and 90%.
 | Fitted on METR-LA: (-0.004, -0.49); (0.017, 0.94) (chosen) | 79, 80, 81% | 89, 90, 92% |
 | Fitted on PEMS08: (-0.003, -0.37); (0.001, 0.81) | 63, 66, 69% | not run |
 
+On PEMS04, which played no part in the choice, the errors are 2.11, 2.72 and 3.30% against 2.71, 4.11 and 6.43% for the current speeds, and the coverage is 87 to 88%.
+
 The slopes agree, and the intercepts do not: METR-LA's speeds are noisier in free flow. The wider fit was chosen, since an interval that is too narrow misleads more.
 No urban data set with speeds was scored. The better design is an interval that each site calibrates on its own archive of forecasts.
+
+A running site gave a route its travel time from pulled speeds, but a new site serves speeds only from its next origin on. That wait of up to a minute
+keeps the check out of the test suite.
 
 ## Gauges and DATEX II
 

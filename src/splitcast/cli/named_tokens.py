@@ -30,7 +30,7 @@ from splitcast.settings.site_configuration import SiteSettings, generate_token, 
 )
 @click.option("--monitoring-only", is_flag=True, help="It gets only /v1/status and /metrics.")
 def add_token(
-    directory: Path, name: str, rate: float, expires: datetime | None, monitoring_only: bool
+    directory: Path, name: str, rate: float, expires: datetime | None, monitoring_only: bool = False
 ) -> None:
     """Create a named read token with a rate limit, and print it once."""
     token = generate_token()
