@@ -89,6 +89,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [One source description, in place of guessing](source-description.md)
 - [Mappings, and the sum of lanes](mappings.md)
 - [Pulled sources](pulled-sources.md)
+- [Travel times of routes](route-travel-times.md)
 - [Inferring less from readings](inferring-less.md)
 - [Zones and units in titles](title-statements.md), replaced by [a rule](notes-set-no-value.md)
 - [A note never sets a value](notes-set-no-value.md)
