@@ -227,5 +227,15 @@ def test_new_detector_recomputes_only_its_block_and_the_others_keep_their_foreca
     assert np.isfinite(after.values[-1]).all()
 
 
+def test_new_model_refreshes_a_limited_number_of_its_unchanged_blocks(region, calls):
+    model, history = region.models["hub"], region.histories["hub"]
+    predict_hub(model, history)
+    calls.clear()
+    partition = tuple(block.detector_ids for block in history.blocks)
+    model = model.reconfigure(region.manifest, CONFIG, partition)
+    encoding, _ = predict_hub(model, history, NOON + 300, block_limit=2)
+    assert (encoding.origin, encoding.latest_reading, calls["read"]) == (NOON, NOON - 300, 2)
+
+
 def read_block_flows(history):
     return history.blocks[-1].read_means(NOON - 300 * np.arange(7 * 288 - 1, -1, -1))

@@ -47,38 +47,42 @@ def join_blocks(site: SplitNetwork, arrays: list[Floats | None]) -> Floats:
 class LiveInputCache:
     """The newest live inputs, which outlast many forecasters."""
 
-    def __init__(self, split_network: SplitNetwork, served_origin: int | None = None) -> None:
-        """At `served_origin`, the blocks of `split_network` may already have inputs."""
-        self._network, self.served_origin = split_network, served_origin
+    def __init__(self, split_network: SplitNetwork, previous: "LiveInputCache | None") -> None:
+        """The blocks of `split_network` may have inputs from `previous`, of another model."""
+        self._network = split_network
+        self._served_origin: int | None = previous._served_origin if previous else None
         self._entry: LiveInputs | None = None
         # A round ends once every block that was outdated at its start has been refreshed.
         self._round: set[int] = set()
         self._round_reading: int | None = None
-        self._latest_reading: int | None = None
+        self._latest_reading: int | None = previous._latest_reading if previous else None
 
     def get_inputs(
         self, history: SiteHistory | History, origin: int, block_limit: int | None
     ) -> LiveInputs:
         """Refresh at most block_limit blocks. The result has an earlier origin if they are more."""
         latest_reading = history.latest_timestamp  # before the blocks, which then have at least it
+        if self._entry is None and self._served_origin is not None:
+            # A changed block of a new model has no earlier inputs to serve until its turn.
+            for index, inputs in enumerate(self._list_inputs(history, self._served_origin)):
+                if inputs is None and history.blocks[index].is_loaded:
+                    self._refresh_block(history, index, self._served_origin)
         outdated = self._list_outdated_blocks(history, origin)
-        if self._entry is None and self.served_origin is not None:
-            block_limit = None  # a changed block of a new model has no earlier inputs to serve
-        if not self._round or origin != self.served_origin:
+        if not self._round or origin != self._served_origin:
             self._round, self._round_reading = set(outdated), latest_reading
         refreshed, remaining = outdated[:block_limit], outdated[block_limit or len(outdated) :]
         for index in refreshed:
             self._refresh_block(history, index, origin)
         self._round.intersection_update(remaining)
-        served = self._list_inputs(history, self.served_origin)
+        served = self._list_inputs(history, self._served_origin)
         blocks = self._list_inputs(history, origin)
         if any(old and not new for old, new in zip(served, blocks, strict=True)):
-            assert self.served_origin is not None
-            origin, blocks = self.served_origin, served
+            assert self._served_origin is not None
+            origin, blocks = self._served_origin, served
         elif not self._round:
             self._latest_reading = self._round_reading if remaining else latest_reading
-        if origin != self.served_origin:
-            self.served_origin = origin
+        if origin != self._served_origin:
+            self._served_origin = origin
             for block, inputs in zip(self._network.blocks, blocks, strict=True):
                 block.live_inputs = {origin: inputs} if inputs else {}
         entry, state = self._entry, (origin, blocks, self._latest_reading, not remaining)
@@ -127,7 +131,7 @@ class LiveInputCache:
     ) -> BlockInputs:
         block = self._network.blocks[index]
         inputs = block.read_live_inputs(history.blocks[index], origin)
-        served = {x: y for x, y in block.live_inputs.items() if x == self.served_origin}
+        served = {x: y for x, y in block.live_inputs.items() if x == self._served_origin}
         block.live_inputs = served | {origin: inputs}
         return inputs
 

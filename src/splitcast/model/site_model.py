@@ -214,5 +214,6 @@ class SiteModel:
             for quantity in site.quantities
         }
         self._batches: BatchCache = BatchCache(site, schedule, seed, config)
-        served_origin = previous._live_inputs.served_origin if previous else None
-        self._live_inputs: LiveInputCache = LiveInputCache(site, served_origin)
+        self._live_inputs: LiveInputCache = LiveInputCache(
+            site, previous._live_inputs if previous else None
+        )
