@@ -37,6 +37,21 @@ Each of the three savings is needed: with any one of them undone, the sum is ove
 | Each slot has a digest, and a receiver zeroes those that differ. | There is no state to agree on or to save, and no step without the edge. | An active and a next layout per edge, switched when both have the next. An old layout on one edge beside a new one on another would be overlapping groups. |
 | Both ends of a slow edge run early in the slot. | A renewal of step s + 2 must arrive before s + 3.4, less the round trip. At the end of a slot it cannot. | Not measured without it. |
 
+## Results
+`python -m benchmarks.hub_edges DIR --duration 75`, with 151 real sites; one run each. The 0.6.0 column is from earlier measurements, without delay where none is stated.
+
+| | 0.6.0 | First working version | Now | Target |
+|---|---|---|---|---|
+| 100 ms: fresh at the hub; at the leaves, % | 84 at the leaves | 99.3; 99.7 | 100; 100 | 97 |
+| 100 ms: batches a minute, worst edge, at the hub; at a leaf | Under 1 | 15; 13.1 | 15; 15 | 12 |
+| 300 ms, 1% loss: fresh, % | 59, at 100 neighbors | 97.9; 99.3 | 99.3; 99.5 | 90 |
+| 300 ms, 1% loss: batches a minute, worst edge | | 11.2; 5.6 | 15; 15 | |
+| The hub's CPU per step, ms: 100 ms; 300 ms | 41 | 28; 41 | **23; 34** | 12 |
+| All edges in use after a partition, s | | 13.0 | 12.4 | 25 |
+| A change of detectors: closed connections; fresh at the hub and the leaves, % | All | 0; 95.3, 94.9 | 0; 100, 99.4 | None interrupted |
+| Most bytes in 1 s; in 10 s | | 60,524; 427,197 | 60,624; 438,920 | 100,000; 500,000 |
+
+
 ## Wrong guesses and bugs
 - **A tenth of the budget was lost to a refund.** At 300 ms, leaves got 4 to 6 of a set's 8 gradients in the simulator, with 38 of 43 KB/s used. The first guess was the window, and
   using the mean of the edges' retransmission counts instead of their maximum changed not one number. In fact a frame prepays an acknowledgment. On an edge with a frame in every second step it was refunded
@@ -45,3 +60,47 @@ Each of the three savings is needed: with any one of them undone, the sum is ove
 - **The first ladder of rates** halved frames and batches together. At 300 neighbors it chose a frame in 5 steps and left 16% of the budget unused, with 61% of the inputs fresh. Alternating the two gives 4 steps and 75%.
 - **A hub's change of detectors stalled it,** with no connection closed. Of 1.08 s under the profiler, 0.49 computed the slots and 0.18 loaded 150 certificates four times.
   The slots are now computed on the history thread, and the certificates loaded only when they change.
+
+## Accuracy
+`experiments/shared_batches.patch` gives the backtest a live site's schedule, and with `HUB_RATES=1` puts every edge at a hub's rates. That is harder than a star, in which a leaf has one slow edge.
+The run is PEMS08, contiguous, `--variants joint --span middle --updates-per-hour 72`, with one seed. The table has the change of the error against full rates, in percent.
+
+| | 15 min | 30 min | 60 min |
+|---|---|---|---|
+| All detectors | -0.03 | -0.04 | -0.04 |
+| Boundary detectors | -0.01 | 0.00 | -0.01 |
+| The worst of the 4 sites | 0.00 | 0.02 | 0.05 |
+| Feed outage | -0.15 | -0.15 | -0.18 |
+| Congested | 0.03 | 0.09 | 0.12 |
+
+Returned gradients add next to nothing today (slot-count.md), so this shows that reusing an embedding is harmless, and says little about the weight of 8. Measure again once gradients choose the pooling.
+
+## The step
+**The flat step was not achieved.** The loop is one path without branches on the role, a step with the same inputs encodes only tags, and a hub's pass is cheaper. But a small site gained almost nothing.
+Two regions of 7 sites ran at the same time, and a site with 4 neighbors was timed for 64 steps, twice:
+
+| CPU of the step thread, ms | Before version 6 | With it |
+|---|---|---|
+| All | 4.42, 4.58 | 4.33, 4.45 |
+| Without the model and the store | 1.95, 1.97 | 1.90, 1.88 |
+
+The codec, the rates and the per-slot checks cost about what the shorter paths save. The probe gained 0.9 ms by having none of those layers, and no error handling.
+
+| CPU per step, ms | 6 neighbors | Hub: first working version | Hub: now |
+|---|---|---|---|
+| The model: update, embeddings and forecasts | 2.48 | 12.8 | 10.5 |
+| Reading connections and frames | 0.56 | 7.4 | 5.3 |
+| Sending, with the wake-up for the second half of the window | 0.42 | 6.9 | 4.2 |
+| Quantizing and aligning rows | 0.32 | 1.0 | 1.0 |
+| Admitting inputs, and publishing | 0.40 | 3.1 | 1.5 |
+| Selecting messages, and the checkpoint | 0.23 | 1.5 | 1.4 |
+| Saving | 0.43 | 1.1 | 0.8 |
+| All | 5.04 | 34.1 | 25.2 |
+
+The two hub columns ran at different times, and the model's row shows how much of the difference is the machine. The hub's changes were measured together: measuring only the connections that were
+written to when the window reopens (455 calls of `TCP_INFO` a step before), one pass over the inputs' expiry instead of three, and a status that a changed embedding does not rebuild.
+
+What is left to try, by expected gain:
+1. Share training embeddings on all edges, and keep a gradient per step. That removes `encode_batch`, half of the quantization and a third of the messages: about 0.3 ms at a small site.
+2. Read only the sockets that `epoll` reports. Half of a hub's reads find nothing.
+3. At 300 ms, a hub's inputs expire between its steps, and each omission or return recomputes the blocks near that neighbor. That is probably most of the 11 ms between the two round trips.
