@@ -54,7 +54,8 @@ Two mistakes:
 - The first version waited at a start for one block, in `sleep`. To the watchdog, a worker that neither runs nor publishes is hung, so it killed it every 3 s. A large site now starts with no block.
 - The export of the screening file reads every page, which left 10 GB resident. Each block is now mapped anew after its export.
 
-A block is rebuilt from the store, whose chunks have all detectors. So a new detector costs one pass over 10 GB, in the background. Copying the other columns from the former block would need an index of the ids in each chunk.
+A block is rebuilt from the store, whose chunks have all detectors. So a rebuild costs one pass over 10 GB. Adding a detector waited for that, and for the screening of an unrelated import: 25 to 41 s at
+2,000 detectors. A large site's new block now copies its columns from the former blocks. If it has a new detector, it is still rebuilt in the background, since only a pass shows whether the store has older readings of it.
 
 ## The store
 

@@ -55,8 +55,11 @@ class Site:
         reusable = previous.history.blocks if previous else ()
         history = SiteHistory(self.parameters, keys, LINKS, None, partition, reusable)
         loader = HistoryLoader(self.store, history, previous)
-        loader.load_first_blocks()
-        loader.update_blocks()
+        if previous:
+            loader.load_new_blocks(previous)
+        else:
+            loader.load_first_blocks()
+            loader.update_blocks()
         return loader
 
     def post_readings(self, rows, detector_ids=DETECTOR_IDS, factor=1):
@@ -167,6 +170,26 @@ def test_new_detector_rebuilds_only_its_block(store, built_ids):
     site.loader.delete_unused_files()
     assert built_ids == [tuple("adgjm")] and len(site.list_files()) == 6
     assert site.loader.history.blocks[1:] == previous.history.blocks[1:]
+    site.check_history()
+
+
+@pytest.mark.parametrize("target", QUANTITIES)
+def test_large_site_changes_its_blocks_without_reading_the_window(
+    store, monkeypatch, built_ids, target
+):
+    site = Site(store, target)
+    site.post_readings([9, site.row_count], "m")
+    site.follow_store()
+    site.post_readings([700], "a")  # which the former block does not have yet
+    monkeypatch.setattr(history_loader, "MIN_PARALLEL_READING_COUNT", 0)
+    built_ids.clear()
+    site.loader = site.start_loader([tuple("abdg"), tuple("ehk"), PARTITION[2]], site.loader)
+    site.follow_store()
+    site.check_history()
+    site.loader = site.start_loader([tuple("abdg"), tuple("ehkm"), PARTITION[2]], site.loader)
+    assert built_ids == [] and all(block.is_loaded for block in site.loader.history.blocks)
+    site.follow_store()
+    assert built_ids == [tuple("ehkm")]
     site.check_history()
 
 

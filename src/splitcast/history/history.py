@@ -129,6 +129,12 @@ class History:
         """Screen what add_unscreened_readings has added."""
         self._publish_changes()
 
+    def read_unscreened_readings(self, rows: range) -> ReadingBlock:
+        timestamps = np.arange(rows.start, rows.stop) * self.grid.interval_s
+        return ReadingBlock(
+            timestamps, self.detector_ids, self._readings.read_unscreened_rows(rows)
+        )
+
     def compare_readings(
         self, block: ReadingBlock, times: range = range(0)
     ) -> tuple[ReadingBlock, bool]:
@@ -146,6 +152,9 @@ class History:
     def set_annotations(self, annotations: Sequence[Annotation]) -> None:
         """Replace the operator's annotations, and screen the affected readings again."""
         periods, exclusions = resolve_annotations(annotations, self._columns, self.grid.interval_s)
+        if (periods, exclusions) == (self._readings.screener.periods, self.exclusions):
+            self.annotations = annotations  # without waiting for a copy
+            return
         with self._copy_lock:
             self.annotations = annotations
             self.needs_reload |= self._has_input and exclusions != self.exclusions
@@ -158,9 +167,8 @@ class History:
         self.set_nearby(find_nearby_detectors(self.detector_ids, links))
 
     def set_nearby(self, nearby: Integers) -> None:
-        with self._copy_lock:
-            if not np.array_equal(nearby, self.nearby):
-                self._update_copy(lambda readings: readings.set_nearby(nearby))
+        if not np.array_equal(nearby, self.nearby):
+            self._update_copy(lambda readings: readings.set_nearby(nearby))
 
     def create_empty_copy(self) -> "History":
         """Return a history without readings, with the same detectors, links and annotations."""

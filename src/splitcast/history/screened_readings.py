@@ -290,6 +290,11 @@ class ScreenedReadings:
         shifts = {quantity: self._list_shifts(level) for quantity, level in levels.items()}
         return {quantity: items[-1] for quantity, items in shifts.items() if items}
 
+    def read_unscreened_rows(self, span: range) -> dict[Quantity, Floats]:
+        """Return values [row, D] with which write_rows would store the same readings."""
+        rings = list(self._readings.items())
+        return {quantity: ring.read_rows(span).astype(np.float32) for quantity, ring in rings}
+
     def read_outside_closures(self, quantity: Quantity, span: range) -> Floats:
         """Return [row, D]: the unscreened readings, and NaN in a declared closure."""
         rows, values = np.arange(span.start, span.stop), self._readings[quantity].read_rows(span)

@@ -19,6 +19,7 @@ from splitcast.errors import SplitcastError
 from splitcast.history.history import History
 from splitcast.release import pin_release, spawn_module
 from splitcast.schema.region_parameters import RegionParameters
+from splitcast.schema.time_grid import DAY_S
 from splitcast.settings.annotations import Annotation
 from splitcast.storage.readings.records import ChunkDigests
 from splitcast.storage.readings.store import ReadingStore
@@ -69,6 +70,27 @@ def build_blocks(
             batch[0].screen_readings()
             # A chunk that has changed meanwhile may have been read in either version.
             yield batch.pop(0), dict(digests.items() & read_settled_digests(store, times).items())
+
+
+def derive_block(
+    store: ReadingStore, site_ids: tuple[str, ...], block: History, sources: Sequence[History]
+) -> History:
+    """Return an unscreened copy of `block` with the readings that `sources` have of its detectors.
+
+    That reads nothing from the store, whose chunks have the detectors of all blocks.
+    """
+    derived, interval_s = block.create_empty_copy(), block.grid.interval_s
+    ScreeningFile(store.environment.directory.parent, store).restore_snapshots([derived], site_ids)
+    times = find_window_times(store, block.parameters.history_days, get_loadable_end())
+    rows, day_rows = (
+        range(times.start // interval_s, times[-1] // interval_s + 1),
+        DAY_S // interval_s,
+    )
+    for offset in range(0, len(rows), day_rows):
+        for source in sources:
+            readings = source.read_unscreened_readings(rows[offset : offset + day_rows])
+            derived.add_unscreened_readings(readings)
+    return derived
 
 
 def run_builder_processes(

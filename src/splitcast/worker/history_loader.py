@@ -35,7 +35,7 @@ from splitcast.storage.readings.chunks import CHUNK_INTERVALS, merge_blocks, sel
 from splitcast.storage.readings.operations import Operation
 from splitcast.storage.readings.records import ChunkDigests
 from splitcast.storage.readings.store import ReadingStore
-from splitcast.worker.history_builder import build_blocks, run_builder_processes
+from splitcast.worker.history_builder import build_blocks, derive_block, run_builder_processes
 from splitcast.worker.history_file import HistoryFile, delete_other_files
 from splitcast.worker.history_reader import (
     find_window_times,
@@ -87,6 +87,7 @@ class _Candidate:
     history: History
     digests: ChunkDigests
     is_saved: bool
+    is_complete: bool = True  # false if the store may have older readings of a new detector
 
 
 class HistoryLoader:
@@ -186,6 +187,28 @@ class HistoryLoader:
                 next(self._build_steps, None)
             else:
                 self._build_blocks(blocks, after_span)
+
+    def load_new_blocks(self, previous: "HistoryLoader") -> None:
+        """Load the blocks that `previous` lacks. At a large site, they take its blocks' readings.
+
+        A block with a new detector then has only its recent readings until `update_blocks`.
+        """
+        old, new = previous.history, self.history
+        states, blocks = previous._states, [x for x in new.blocks if not x.is_loaded]
+        is_usable = all(x.is_loaded and not x.needs_reload for x in old.blocks)
+        is_usable &= (old.parameters, old.annotations) == (new.parameters, new.annotations)
+        is_renamed = any(old.has_detector(x) for x in {*new.detector_ids} - {*old.detector_ids})
+        if is_usable and not is_renamed and self._is_large(old.blocks):
+            for block in blocks:
+                digests, keys = previous._digests, [*block.detector_ids, *block.aliases]
+                sources = list({old.get_block(key) for key in keys if old.has_detector(key)})
+                is_complete = all(map(old.has_detector, keys))
+                is_complete &= not any(states[source].is_outdated for source in sources)
+                history = derive_block(self._store, new.detector_ids, block, sources)
+                candidate = _Candidate(block, history, digests, False, is_complete)
+                self._adopt_candidates([candidate], lambda: None)
+        if not all(block.is_loaded for block in blocks):
+            self.update_blocks()
 
     def update_blocks(self) -> None:
         """Load the remaining blocks, and build those again that are outdated. Posts do not wait.
@@ -422,7 +445,7 @@ class HistoryLoader:
             for block, candidate in by_block.items():
                 self._states[block].pending = []
                 block.replace_state(candidate.history)
-                self._states[block].is_outdated = False
+                self._states[block].is_outdated = not candidate.is_complete
                 self._states[block].saved_timestamp = block.latest_timestamp
         for block, candidate in by_block.items():
             if not candidate.is_saved:

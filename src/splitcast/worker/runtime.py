@@ -220,7 +220,7 @@ class SiteRuntime:
         """Only the blocks whose detectors or links have changed are screened again."""
         loader = create_history_loader(configuration, self._readings, self.loader)
         if loader is not self.loader:
-            loader.update_blocks()
+            loader.load_new_blocks(self.loader)
         loader.history.set_links(configuration.manifest.links)
         load_annotations(loader.history, configuration)
         self.engine.model.prepare_edges(configuration.manifest)  # a hub's would stall its steps
