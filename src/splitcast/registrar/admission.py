@@ -15,7 +15,7 @@ from splitcast.region.manifest import Manifest
 from splitcast.region.manifest_file import validate_site
 from splitcast.region.membership import SiteCard
 from splitcast.region.signatures import extract_public_key, is_signed
-from splitcast.registrar.state import Connections, OpenInvitation, RegistrarState
+from splitcast.registrar.state import Connections, RegistrarState
 
 MAX_CERTIFICATE_COUNT = 2
 MAX_CERTIFICATE_LENGTH = 4096
@@ -37,24 +37,23 @@ def decode_request(body: bytes) -> tuple[SignedRequest, CardRequest]:
 
 def authenticate_request(
     manifest: Manifest, state: RegistrarState, signed: SignedRequest, request: CardRequest, now: int
-) -> OpenInvitation | None:
-    """Return the invitation that the request uses, or None if a listed key has signed it."""
+) -> None:
+    """Raise ForbiddenError unless a listed key or an open invitation has signed the request."""
     card = request.card
-    entry, invitation = manifest.sites.get(card.site_id), state.invitations.get(card.site_id)
+    entry = manifest.sites.get(card.site_id)
     listed_certificates = entry.certificates if entry else ()
+    invitation = None if listed_certificates else state.invitations.get(card.site_id)
     if request.region_id not in ("", manifest.parameters.region_id):
         raise ForbiddenError(f"the site has joined region {request.region_id}, which is another")
     if invitation and is_signed(
         invitation.public_key, signed.invitation_signature, CARD_PURPOSE, signed.content
     ):
-        if listed_certificates:
-            raise ForbiddenError(f"site {card.site_id!r} has become a member since the invitation")
         if invitation.expires_at <= now:
             raise ForbiddenError("the invitation has expired; ask the maintainer for a new one")
         if not _is_signed_by(card.certificates[:MAX_CERTIFICATE_COUNT], signed):
             raise ForbiddenError("the card is not signed with the key of its certificate")
-        return invitation
-    if not (entry and _is_signed_by(listed_certificates, signed)):
+        return
+    if not _is_signed_by(listed_certificates, signed):
         raise ForbiddenError(
             "the invitation is used, replaced or unknown; ask the maintainer for a new one"
             if signed.invitation_signature
@@ -64,7 +63,6 @@ def authenticate_request(
     is_current = request.region_id and request.revision >= state.card_revisions.get(card.site_id, 0)
     if not (is_current or is_published(manifest, card)):
         raise ForbiddenError("the request is older than the site's published card")
-    return None
 
 
 def is_published(manifest: Manifest, card: SiteCard) -> bool:
@@ -84,7 +82,6 @@ class CardBatch:
 
     def __init__(self, manifest: Manifest, state: RegistrarState) -> None:
         self.cards: dict[str, SiteCard] = {}
-        self.enrolled_ids: set[str] = set()
         self._manifest, self._state = manifest, state
         self._detector_owners = membership.get_detector_owners(manifest)
         self._certificate_owners = {
@@ -95,8 +92,8 @@ class CardBatch:
 
     def add_request(self, signed: SignedRequest, request: CardRequest, now: int) -> None:
         """Raise ForbiddenError or InputError, and change nothing, if the card is refused."""
-        card, state = request.card, self._state
-        invitation = authenticate_request(self._manifest, state, signed, request, now)
+        card = request.card
+        authenticate_request(self._manifest, self._state, signed, request, now)
         if self.cards.get(card.site_id) == card or is_published(self._manifest, card):
             return  # a repetition, as from two replicas
         if card.site_id in self.cards:
@@ -106,42 +103,15 @@ class CardBatch:
         self._detector_owners |= dict.fromkeys(card.detectors, card.site_id)
         fingerprints = map(compute_fingerprint, card.certificates)
         self._certificate_owners |= dict.fromkeys(fingerprints, card.site_id)
-        if invitation:
-            del state.invitations[card.site_id]
-            own_ids = set(card.detectors)
-            links = state.link_sets.get(invitation.link_set, ())
-            own_links = (x for x in links if x.from_detector in own_ids or x.to_detector in own_ids)
-            edges = ((card.site_id, neighbor_id) for neighbor_id in invitation.edge_ids)
-            state.pending = Connections(
-                (*state.pending.links, *own_links), (*state.pending.edges, *edges)
-            )
-            self.enrolled_ids.add(card.site_id)
 
     def build_manifest(self) -> Manifest:
         """Return the next revision, and record it in the state."""
         previous, cards = self._manifest, self.cards.values()
         manifest = membership.add_sites(membership.update_detectors(previous, cards), cards)
-        manifest = membership.advance_revision(previous, self._add_connections(manifest))
+        manifest = _complete_enrollments(manifest, self._state)
+        manifest = membership.advance_revision(previous, manifest)
         self._state.card_revisions |= dict.fromkeys(self.cards, manifest.revision)
         return manifest
-
-    def _add_connections(self, manifest: Manifest) -> Manifest:
-        """Only an enrollment completes a link, so no member gains an edge by listing a detector."""
-        owners, pending = membership.get_detector_owners(manifest), self._state.pending
-        links = {
-            link: None
-            for link in pending.links
-            if None not in (ends := (owners.get(link.from_detector), owners.get(link.to_detector)))
-            and self.enrolled_ids.intersection(ends)
-        }
-        edges = {edge for edge in pending.edges if manifest.sites.keys() >= set(edge)}
-        self._state.pending = Connections(
-            tuple(link for link in pending.links if link not in links),
-            tuple(edge for edge in pending.edges if edge not in edges),
-        )
-        if not (links or edges):
-            return manifest
-        return membership.change_edges(membership.add_links(manifest, tuple(links)), added=edges)
 
     def _validate_card(self, card: SiteCard) -> None:
         validate_site(card.site_id, card.build_entry())
@@ -171,6 +141,45 @@ class CardBatch:
                     f"detector {detector_id!r} belongs to site {owner_id!r}; if yours has the same "
                     "id, repeat the command with --detectors and --qualify-ids"
                 )
+
+
+def list_enrolled_ids(manifest: Manifest, state: RegistrarState) -> list[str]:
+    """Return the sites that are members, and whose invitation is still in `state`."""
+    sites = manifest.sites
+    return [key for key in state.invitations if key in sites and sites[key].certificates]
+
+
+def _complete_enrollments(manifest: Manifest, state: RegistrarState) -> Manifest:
+    """Delete the invitations of members from `state`, and add their links and edges.
+
+    Only an enrollment completes a link, so a later change of a card adds no edge. A repetition
+    with the returned manifest and the former state, as after a crash, has the same result.
+    """
+    if not (enrolled_ids := list_enrolled_ids(manifest, state)):
+        return manifest
+    links, edges = dict.fromkeys(state.pending.links), dict.fromkeys(state.pending.edges)
+    enrolled_detectors: set[str] = set()
+    for site_id in enrolled_ids:
+        invitation, own_ids = state.invitations.pop(site_id), set(manifest.sites[site_id].detectors)
+        enrolled_detectors |= own_ids
+        for link in state.link_sets.get(invitation.link_set, ()):
+            if link.from_detector in own_ids or link.to_detector in own_ids:
+                links[link] = None
+        edges |= dict.fromkeys((site_id, neighbor_id) for neighbor_id in invitation.edge_ids)
+    owners = membership.get_detector_owners(manifest)
+    added_links = {
+        link: None
+        for link in links
+        if owners.keys() >= (ends := {link.from_detector, link.to_detector})
+        and not ends.isdisjoint(enrolled_detectors)
+    }
+    added_edges = {edge for edge in edges if manifest.sites.keys() >= set(edge)}
+    state.pending = Connections(
+        tuple(link for link in links if link not in added_links),
+        tuple(edge for edge in edges if edge not in added_edges),
+    )
+    manifest = membership.add_links(manifest, tuple(added_links))
+    return membership.change_edges(manifest, added=added_edges)
 
 
 def _validate_site_certificate(certificate: str, site_id: str) -> None:

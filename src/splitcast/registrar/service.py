@@ -20,6 +20,7 @@ from splitcast.registrar.admission import (
     ForbiddenError,
     authenticate_request,
     decode_request,
+    list_enrolled_ids,
 )
 from splitcast.registrar.state import get_state_path, read_state, write_state
 from splitcast.system.files import lock_file, replace_file
@@ -52,8 +53,7 @@ class Registrar:
             self._state = read_state(manifest_path)
             self._state.url = url
             write_state(manifest_path, self._state)
-            self._load_files()
-            self._publish_manifest()
+            self._apply_requests([])
 
     @property
     def maintainer_fingerprint(self) -> str:
@@ -97,11 +97,10 @@ class Registrar:
                 batch.add_request(waiting.signed, waiting.request, now)
             except (ForbiddenError, InputError) as error:
                 waiting.outcome.set_exception(error)
-        if batch.cards:
-            manifest = batch.build_manifest()
-            # The state comes first: a crash between the writes must not leave an invitation open.
+        if batch.cards or list_enrolled_ids(self._manifest, state):
+            # The manifest commits the batch. After a crash, the next batch completes the state.
+            self._save_manifest(batch.build_manifest())
             write_state(self._path, state)
-            self._save_manifest(manifest)
             logger.info("cards accepted", extra={"site_ids": list(batch.cards)})
         self._publish_manifest()
         for waiting in requests:
