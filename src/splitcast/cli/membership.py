@@ -18,6 +18,7 @@ from splitcast.region.publishing import get_key_path
 from splitcast.region.table import escape_formula
 from splitcast.region.topology import extract_site_manifests
 from splitcast.region.topology_files import read_links
+from splitcast.registrar.state import cancel_invitation
 from splitcast.schema.problems import join_names
 from splitcast.system.files import lock_file
 
@@ -134,8 +135,12 @@ def print_link_suggestions(manifest_path: Path, max_distance_m: float) -> None:
 @manifest_argument
 @click.argument("site_id")
 def remove_site(manifest_path: Path, site_id: str) -> None:
-    """Remove a site with its detectors and links."""
+    """Remove a site with its detectors and links, and cancel its open invitation."""
     previous = read_manifest(manifest_path)
+    if cancel_invitation(manifest_path, site_id):
+        click.echo(f"The open invitation of {site_id} is canceled.")
+        if site_id not in previous.sites:
+            return
     _save_change(manifest_path, previous, membership.remove_site(previous, site_id))
 
 
@@ -145,6 +150,7 @@ def remove_site(manifest_path: Path, site_id: str) -> None:
 def revoke_site_keys(manifest_path: Path, site_id: str) -> None:
     """Withdraw a site's stolen or lost keys. It keeps its detectors, links and neighbors."""
     previous = read_manifest(manifest_path)
+    cancel_invitation(manifest_path, site_id)
     _save_change(manifest_path, previous, membership.revoke_site_keys(previous, site_id))
 
 

@@ -52,6 +52,14 @@ def read_state(manifest_path: Path) -> RegistrarState:
         raise InputError(f"{path}: {error}") from error
 
 
+def cancel_invitation(manifest_path: Path, site_id: str) -> bool:
+    """Return whether the site had an open invitation."""
+    state = read_state(manifest_path)
+    if is_open := state.invitations.pop(site_id, None) is not None:
+        write_state(manifest_path, state)
+    return is_open
+
+
 def write_state(manifest_path: Path, state: RegistrarState) -> None:
     state.discard_unused_links()
     replace_file(get_state_path(manifest_path), json.encode(state))
