@@ -1,10 +1,13 @@
 """Invitations, and what a member may change through the registrar."""
 
 import http.client
+import itertools
+import shutil
 import ssl
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, contextmanager
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -22,6 +25,7 @@ from splitcast.region.downloads import DownloadError, download_file
 from splitcast.region.manifest_file import read_manifest
 from splitcast.region.membership import read_card
 from splitcast.region.signatures import decode_site_key, endorse_certificate, follow_endorsements
+from splitcast.registrar import service
 from splitcast.settings.site_configuration import read_settings
 from splitcast.settings.subscription import read_subscription, write_subscription
 from tests.support.cluster import wait_until
@@ -235,3 +239,58 @@ def test_no_card_of_a_member_stops_the_registrar_or_a_neighbor(url):
         replace(endorsement, previous_certificate=x) for x in (unknown_algorithm, unknown_version)
     ]
     assert follow_endorsements("a", (), [*invalid, padded]) == set()
+
+
+@contextmanager
+def fail_next_write(name):
+    """The files are then as after a crash of the registrar at its call of `name`."""
+    write_file, calls = getattr(service, name), itertools.count()
+
+    def fail_once(*arguments):
+        if next(calls) == 0:
+            raise OSError("No space left on device")
+        write_file(*arguments)
+
+    with mock.patch.object(service, name, fail_once):
+        yield
+
+
+@pytest.mark.parametrize("name", ["replace_file", "write_state"])
+def test_interrupted_enrollment_can_be_repeated_and_loses_no_link(name):
+    Path("own.csv").write_text("from_detector,to_detector\nc5,d0\n")
+    invitation = invite_site("c", "--neighbor a --links own.csv")
+    with fail_next_write(name), pytest.raises(DownloadError, match="503"):
+        enroll_site("c", invitation)
+    enroll_site("c", invitation)
+    with pytest.raises(DownloadError, match="used, replaced or unknown"):
+        enroll_site("c", invitation, "thief")
+    enroll_site("d", invite_site("d", ""))
+    assert read_manifest(MANIFEST).sites["c"].neighbors == ("a", "b", "d")
+
+
+@pytest.mark.parametrize("name", ["replace_file", "write_state"])
+def test_interrupted_change_of_a_card_can_be_repeated(name):
+    with fail_next_write(name), pytest.raises(InputError, match="503"):
+        invoke("site update a --advertise-host new.example.org")
+    invoke("site refresh a")
+    assert read_manifest(Path("a/region.toml")).sites["a"].host == "new.example.org"
+
+
+def test_removal_cancels_an_open_invitation():
+    invoke(f"region revoke {MANIFEST} b")
+    invitations = {site_id: invite_site(site_id) for site_id in "bc"}
+    for site_id, invitation in invitations.items():
+        invoke(f"region remove {MANIFEST} {site_id}")
+        with pytest.raises(DownloadError, match="used, replaced or unknown"):
+            enroll_site(site_id, invitation)
+
+
+def test_site_restored_from_before_a_move_can_publish_its_former_address():
+    invoke("site backup a backup.zip")
+    invoke("site update a --advertise-host new.example.org")
+    shutil.rmtree("a")
+    invoke("site restore a backup.zip")
+    invoke("site refresh a")
+    assert read_manifest(MANIFEST).sites["a"].host == "new.example.org"
+    invoke("site update a --advertise-host 127.0.0.1")
+    assert read_manifest(MANIFEST).sites["a"].host == "127.0.0.1"

@@ -44,6 +44,7 @@ from splitcast.settings.subscription import (
     Subscription,
     compute_card_digest,
     read_subscription,
+    write_subscription,
 )
 
 CONSENT_OPTIONS = (
@@ -165,8 +166,15 @@ def join_signed_region(
 
 
 def publish_card(directory: Path, instruction: str) -> bool:
-    """Send a changed card to the registrar, or print `instruction` and return False."""
-    subscription = edit_site(directory, read_subscription)
+    """Send the card to the registrar, or print `instruction` and return False."""
+
+    def mark_unpublished(files: Path) -> Subscription | None:
+        """After a restore, the manifest may have a newer card than the one that was last sent."""
+        if subscription := read_subscription(files):
+            write_subscription(files, replace(subscription, card_digest=""))
+        return subscription
+
+    subscription = edit_site(directory, mark_unpublished)
     if not (subscription and subscription.registrar_url) or subscription.is_removed:
         wait_for_card(directory)
         click.echo(instruction)
