@@ -31,10 +31,12 @@ from tests.support.cluster import (
 from tests.support.membership import (
     MANIFEST,
     get_fingerprint,
+    get_peer_ids,
     invoke,
     publish_revision,
     run_registrar,
     serve_directory,
+    serve_endless_header,
     write_detectors,
 )
 from tests.support.replicas import list_replicas
@@ -162,6 +164,19 @@ def test_enrolled_sites_connect_after_consent_and_follow_a_move_and_a_rotation()
         for site in (a, b):
             step = get_json(site, "/v1/status")["step"]
             wait_until(lambda x=site, y=step: wait_until_mode(x, "joint")["step"] > y + 4)
+
+
+def test_running_site_follows_revisions_beside_a_slow_mirror():
+    invoke(f"region init {MANIFEST} --time-zone UTC")
+    with ExitStack() as stack:
+        stack.enter_context(run_registrar())
+        mirror_url = stack.enter_context(serve_endless_header())
+        enroll_site(stack, "a", "b", f"--accept-neighbors --mirror {mirror_url}")
+        invitation = invoke(f"region invite {MANIFEST} b")
+        invoke(f"site enroll b {invitation} --detectors {write_detectors('b')} --outbound-only")
+        wait_until(lambda: get_peer_ids("a") == {"b"})
+        invoke(f"region remove {MANIFEST} b")
+        wait_until(lambda: not get_peer_ids("a"))
 
 
 def test_outbound_only_sites_need_a_relay_and_survive_the_loss_of_one():

@@ -4,13 +4,16 @@ import json
 import shutil
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
+from splitcast.admin.membership_refresh import refresh_membership
 from splitcast.errors import InputError
+from splitcast.region import downloads
 from splitcast.region.certificates import generate_peer_identity
 from splitcast.region.downloads import get_site_file_name
 from splitcast.region.manifest_file import read_manifest, write_manifest
@@ -21,8 +24,9 @@ from splitcast.settings.site_configuration import (
     load_site_configuration,
     read_settings,
 )
-from splitcast.settings.subscription import read_subscription
+from splitcast.settings.subscription import read_subscription, write_subscription
 from splitcast.site.membership_poller import MembershipPoller
+from tests.support.cluster import wait_until
 from tests.support.membership import (
     MANIFEST,
     get_fingerprint,
@@ -30,6 +34,7 @@ from tests.support.membership import (
     invoke,
     publish_revision,
     serve_directory,
+    serve_endless_header,
     write_detectors,
 )
 
@@ -335,3 +340,19 @@ def test_expiry_and_removal_are_only_reported():
     change_region("remove a")
     invoke("site refresh a")
     assert list_codes() == ["site_removed"]
+
+
+def test_download_from_a_slow_mirror_ends(monkeypatch):
+    monkeypatch.setattr(downloads, "DOWNLOAD_TIMEOUT_S", 0.3)
+    with ThreadPoolExecutor() as executor, serve_endless_header() as url:
+        error = executor.submit(downloads.download_file, url).exception(30)
+    assert "timed out" in str(error)
+
+
+def test_slow_mirror_does_not_delay_a_removal(region):
+    with ThreadPoolExecutor() as executor, serve_endless_header() as url:
+        subscription = replace(read_subscription(Path("a")), urls=(url, region.url))
+        write_subscription(Path("a"), subscription)
+        change_region("remove b")
+        executor.submit(refresh_membership, Path("a").absolute())
+        wait_until(lambda: not get_peer_ids("a"))

@@ -4,7 +4,7 @@ import shlex
 import threading
 from contextlib import contextmanager, suppress
 from functools import partial
-from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+from http.server import BaseHTTPRequestHandler, SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 from click.testing import CliRunner
@@ -75,6 +75,25 @@ def serve_directory(directory, port=None):
     server.url, server.requests = f"http://127.0.0.1:{server.server_port}", []
     with _serve_in_thread(server):
         yield server
+
+
+@contextmanager
+def serve_endless_header():
+    """Yield the URL of a mirror that sends one byte of its header after another, without end."""
+    is_stopped = threading.Event()
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            with suppress(OSError):
+                self.wfile.write(b"HTTP/1.1 200 OK\r\nHeader: ")
+                while not is_stopped.wait(0.05):
+                    self.wfile.write(b"x")
+
+    with _serve_in_thread(ThreadingHTTPServer(("127.0.0.1", reserve_ports(1)), Handler)) as server:
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            is_stopped.set()
 
 
 class _StoppedError(Exception):

@@ -6,6 +6,8 @@ loads no cryptography. All changes go through `edit_site`, and so through a repl
 
 import os
 import sys
+from collections.abc import Collection
+from concurrent.futures import as_completed
 from functools import partial
 from pathlib import Path
 
@@ -23,7 +25,7 @@ from splitcast.region.card_requests import (
     send_request,
     sign_request,
 )
-from splitcast.region.downloads import download_file, get_site_file_name
+from splitcast.region.downloads import download_file, get_site_file_name, start_download
 from splitcast.region.membership import CARD_FILE, read_card
 from splitcast.region.signatures import decode_site_key
 from splitcast.schema.problems import Problem
@@ -41,15 +43,15 @@ from splitcast.settings.subscription import (
 from splitcast.system.priority import end_with_parent
 
 
-def refresh_membership(directory: Path) -> list[Problem]:
+def refresh_membership(directory: Path, skipped_urls: Collection[str] = ()) -> list[Problem]:
     """Return what has failed. A site that follows no signed revisions is left unchanged."""
-    problems = _fetch_revision(directory)
+    problems = _fetch_revision(directory, skipped_urls)
     try:
         # After a failed fetch, the neighbors may not have been able to fetch the new key either.
         if not problems and edit_site(directory, _switch_key):
             return []  # the site renews its connections before the next refresh withdraws the key
         if _publish_card(directory):
-            problems = _fetch_revision(directory)
+            problems = _fetch_revision(directory, skipped_urls)
     except (SplitcastError, OSError) as error:
         problems.append(describe_problem(CARD_NOT_PUBLISHED, error))
     return problems
@@ -65,21 +67,25 @@ def sign_card(files: Path, invitation: Invitation | None = None) -> SignedReques
     return sign_request(request, decode_site_key((files / IDENTITY_FILE).read_bytes()), invitation)
 
 
-def _fetch_revision(directory: Path) -> list[Problem]:
-    """Try every mirror, since any may be behind. One that has a current file suffices."""
+def _fetch_revision(directory: Path, skipped_urls: Collection[str]) -> list[Problem]:
+    """Apply each mirror's file as it arrives, since any may be behind. One valid file suffices."""
     if (subscription := read_subscription(directory)) is None:
         return []
-    name, problems = get_site_file_name(read_settings(directory).site_id), []
-    for url in subscription.urls:
+    name, problems = get_site_file_name(read_settings(directory).site_id), {}
+    urls = {
+        start_download(partial(download_file, f"{url}/{name}")): url
+        for url in subscription.urls
+        if url not in skipped_urls
+    }
+    for download in as_completed(urls):
         try:
-            data = download_file(f"{url}/{name}")
-            if cause := edit_site(directory, partial(follow_revision, data=data)):
+            if cause := edit_site(directory, partial(follow_revision, data=download.result())):
                 return [describe_problem(MANIFEST_REFUSED, f"only its removals apply: {cause}")]
         except InputError as error:
-            problems.append(describe_problem(MANIFEST_REFUSED, f"{url}: {error}"))
+            problems[download] = describe_problem(MANIFEST_REFUSED, f"{urls[download]}: {error}")
         except (SplitcastError, OSError) as error:
-            problems.append(describe_problem(MANIFEST_NOT_REFRESHED, error))
-    return problems[:1] if len(problems) == len(subscription.urls) else []
+            problems[download] = describe_problem(MANIFEST_NOT_REFRESHED, error)
+    return [problems[download] for download in urls][:1] if len(problems) == len(urls) else []
 
 
 def _switch_key(files: Path) -> bool:
@@ -112,11 +118,13 @@ def _publish_card(directory: Path) -> bool:
     return True
 
 
-def _run_process(directory: str, parent_pid: str, result_descriptor: str) -> None:
+def _run_process(
+    directory: str, parent_pid: str, result_descriptor: str, *skipped_urls: str
+) -> None:
     end_with_parent(int(parent_pid))
     os.closerange(3, os.sysconf("SC_OPEN_MAX"))  # the server's inheritable lock and shared memory
     os.nice(10)
-    problems = refresh_membership(Path(directory))
+    problems = refresh_membership(Path(directory), skipped_urls)
     Path(f"/proc/{parent_pid}/fd/{result_descriptor}").write_bytes(json.encode(problems))
 
 

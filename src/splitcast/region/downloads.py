@@ -5,12 +5,17 @@ The requests use the proxy that `http_proxy` or `https_proxy` names, and follow 
 
 import hashlib
 import http.client
+import io
+import socket
 import ssl
+import threading
 import time
 import urllib.request
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
 from contextlib import contextmanager
-from functools import cache
+from functools import cache, partial
+from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
 from splitcast.errors import InputError, SplitcastError
@@ -19,10 +24,12 @@ SITES_DIRECTORY = "sites"
 RELAY_MEMBERS_FILE = "relay-members.json"
 SOCKET_TIMEOUT_S = 15.0
 POST_TIMEOUT_S = 100.0  # the registrar answers once it has published
-DOWNLOAD_TIMEOUT_S = 120.0
+DOWNLOAD_TIMEOUT_S = 90.0  # for the whole response; with the poll interval, under 2 minutes
 MAX_FILE_BYTES = 64 << 20
 CHUNK_BYTES = 1 << 16
 MAX_MESSAGE_BYTES = 1000
+
+Result = TypeVar("Result")
 
 
 class DownloadError(SplitcastError):
@@ -31,6 +38,60 @@ class DownloadError(SplitcastError):
     def __init__(self, message: str, status: int | None = None) -> None:
         super().__init__(message)
         self.status = status
+
+
+class _DeadlineReader(io.RawIOBase):
+    """A socket's own timeout starts again with each byte, so a server could extend it forever."""
+
+    def __init__(self, connection: socket.socket, deadline: float) -> None:
+        self._connection, self._deadline = connection, deadline
+        self._file = connection.makefile("rb", buffering=0)
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int | None:
+        if (remaining_s := self._deadline - time.monotonic()) <= 0:
+            raise TimeoutError("timed out")
+        self._connection.settimeout(min(remaining_s, self._connection.gettimeout() or remaining_s))
+        return self._file.readinto(buffer)
+
+    def close(self) -> None:
+        self._file.close()
+        super().close()
+
+
+class _DeadlineResponse(http.client.HTTPResponse):
+    def __init__(self, connection: socket.socket, *args: Any, deadline: float, **kwargs: Any):
+        super().__init__(connection, *args, **kwargs)
+        self.fp.close()
+        self.fp = io.BufferedReader(_DeadlineReader(connection, deadline))
+
+
+class _DeadlineHandler(urllib.request.AbstractHTTPHandler):
+    """Opens http and https URLs. Reading a response fails after `timeout_s` in total."""
+
+    http_request = https_request = urllib.request.AbstractHTTPHandler.do_request_
+
+    def __init__(self, timeout_s: float) -> None:
+        super().__init__()
+        self._response_class: Any = partial(
+            _DeadlineResponse, deadline=time.monotonic() + timeout_s
+        )
+
+    def http_open(self, request: urllib.request.Request) -> http.client.HTTPResponse:
+        return self.do_open(partial(self._create_connection, http.client.HTTPConnection), request)
+
+    def https_open(self, request: urllib.request.Request) -> http.client.HTTPResponse:
+        connection_class = partial(http.client.HTTPSConnection, context=_get_tls_context())
+        return self.do_open(partial(self._create_connection, connection_class), request)
+
+    def _create_connection(
+        self, connection_class: Callable[..., http.client.HTTPConnection], *args: Any, **kwargs: Any
+    ) -> http.client.HTTPConnection:
+        connection = connection_class(*args, **kwargs)
+        connection.response_class = self._response_class
+        return connection
 
 
 def get_site_file_name(site_id: str) -> str:
@@ -61,9 +122,7 @@ def open_url(
     """GET `url`, or POST `body`. Raise DownloadError unless the status is 200 or 304."""
     opener = urllib.request.OpenerDirector()
     opener.add_handler(urllib.request.ProxyHandler())
-    opener.add_handler(urllib.request.HTTPHandler())
-    if url.lower().startswith("https:"):
-        opener.add_handler(urllib.request.HTTPSHandler(context=_get_tls_context()))
+    opener.add_handler(_DeadlineHandler(DOWNLOAD_TIMEOUT_S if body is None else POST_TIMEOUT_S))
     opener.add_handler(urllib.request.UnknownHandler())
     request = urllib.request.Request(url, body, {"Cache-Control": "max-age=0"} | (headers or {}))
     try:
@@ -79,18 +138,30 @@ def open_url(
 
 def iterate_chunks(response: http.client.HTTPResponse) -> Iterator[bytes]:
     """Call it inside `open_url`, which reports its errors."""
-    deadline, byte_count = time.monotonic() + DOWNLOAD_TIMEOUT_S, 0
+    byte_count = 0
     while chunk := response.read1(CHUNK_BYTES):
         if (byte_count := byte_count + len(chunk)) > MAX_FILE_BYTES:
             raise OSError(f"the file has over {MAX_FILE_BYTES >> 20} MiB")
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"the download takes over {DOWNLOAD_TIMEOUT_S:g} s")
         yield chunk
 
 
 def download_file(url: str) -> bytes:
     with open_url(url) as response:
         return b"".join(iterate_chunks(response))
+
+
+def start_download(download: Callable[[], Result]) -> Future[Result]:
+    """Call `download` on a daemon thread, so that a slow mirror delays no other and no exit."""
+    future: Future[Result] = Future()
+
+    def run_download() -> None:
+        try:
+            future.set_result(download())
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run_download, name="download", daemon=True).start()
+    return future
 
 
 @cache  # loading the system's authorities takes longer than a poll

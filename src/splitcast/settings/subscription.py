@@ -42,7 +42,7 @@ CARD_NOT_PUBLISHED = Problem(
 class Subscription(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     format_version: int = SUBSCRIPTION_VERSION
     # The operator's choices.
-    urls: Annotated[tuple[str, ...], Meta(min_length=1)]  # tried in this order
+    urls: Annotated[tuple[str, ...], Meta(min_length=1)]  # each is polled
     maintainer_fingerprint: str
     poll_interval_s: Annotated[float, Meta(ge=MIN_POLL_INTERVAL_S, le=MAX_POLL_INTERVAL_S)] = (
         DEFAULT_POLL_INTERVAL_S

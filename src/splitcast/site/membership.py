@@ -8,18 +8,11 @@ from typing import TYPE_CHECKING
 
 from splitcast.schema.problems import Problem
 from splitcast.server.site_server import SiteServer
-from splitcast.settings.subscription import (
-    MANIFEST_NOT_REFRESHED,
-    Subscription,
-    describe_problem,
-    get_subscription,
-)
+from splitcast.settings.subscription import Subscription, get_subscription
 from splitcast.system.threads import start_thread
 
 if TYPE_CHECKING:
     from splitcast.site.membership_poller import MembershipPoller
-
-MAX_POLL_DURATION_S = 120.0  # a server can keep a request open by sending a byte now and then
 
 
 class MembershipService:
@@ -30,28 +23,23 @@ class MembershipService:
         self._loop = asyncio.get_running_loop()
         self._poller: MembershipPoller | None = None
         self._subscription: Subscription | None = None  # at the start of the last poll
-        self._poll_start_time: float | None = None  # of the running one
+        self._is_polling = False
         self._timer: asyncio.TimerHandle | None = None
 
     def notice_configuration(self) -> None:
         is_changed = get_subscription(self._site.configuration) != self._subscription
-        if is_changed and self._poll_start_time is None:
+        if is_changed and not self._is_polling:
             self._start_poll()
 
     def list_problems(self) -> list[Problem]:
-        problems = self._poller.list_problems() if self._poller else []
-        start_time = self._poll_start_time
-        if start_time is not None and self._loop.time() > start_time + MAX_POLL_DURATION_S:
-            problems = [item for item in problems if item.code != MANIFEST_NOT_REFRESHED.code]
-            problems.append(describe_problem(MANIFEST_NOT_REFRESHED, "a poll does not end"))
-        return problems
+        return self._poller.list_problems() if self._poller else []
 
     def _start_poll(self) -> None:
         if self._timer:
             self._timer.cancel()
         self._subscription = get_subscription(self._site.configuration)
         if self._subscription:
-            self._poll_start_time = self._loop.time()
+            self._is_polling = True
             try:
                 start_thread(self._site.stop_after_failure, "membership", self._run_poll)
             except RuntimeError:  # no thread can be started now
@@ -71,5 +59,5 @@ class MembershipService:
     def _schedule_poll(self) -> None:
         assert self._subscription
         delay_s = self._subscription.poll_interval_s * random.uniform(0.8, 1)
-        self._poll_start_time, self._timer = None, self._loop.call_later(delay_s, self._start_poll)
+        self._is_polling, self._timer = False, self._loop.call_later(delay_s, self._start_poll)
         self.notice_configuration()

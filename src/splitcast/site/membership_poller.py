@@ -11,16 +11,24 @@ import os
 import signal
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future, wait
 from contextlib import suppress
 from email.message import Message
 from email.utils import parsedate_to_datetime
+from functools import partial
 from typing import NamedTuple
 
 from msgspec import DecodeError, json
 from msgspec.structs import replace
 
-from splitcast.region.downloads import DownloadError, get_site_file_name, iterate_chunks, open_url
+from splitcast.region.downloads import (
+    DownloadError,
+    get_site_file_name,
+    iterate_chunks,
+    open_url,
+    start_download,
+)
 from splitcast.region.fingerprints import compute_fingerprint
 from splitcast.release import spawn_module
 from splitcast.schema.problems import Problem
@@ -38,6 +46,7 @@ from splitcast.system.memory_file import create_memory_file
 REFRESH_MODULE = "splitcast.admin.membership_refresh"
 REFRESH_TIMEOUT_S = 600.0
 MAX_RETRY_DELAY_S = 60.0
+MIRROR_WAIT_S = 3.0  # a later poll takes the answer of a slower mirror
 WARNING_FAILURE_COUNT = 3  # consecutive polls; a server's restart raises no alert
 MAX_CONDITIONAL_POLL_COUNT = 30  # a mirror may replace a file by one with an earlier time
 MIN_VALIDATOR_AGE_S = 2  # Last-Modified has whole seconds, so a younger file may change unnoticed
@@ -57,6 +66,8 @@ class MembershipPoller:
     def __init__(self, get_configuration: Callable[[], SiteConfiguration]) -> None:
         self._get_configuration = get_configuration
         self._files: dict[str, _CachedFile] = {}  # by URL
+        self._running_downloads: dict[str, Future[str]] = {}  # by mirror; the result is a digest
+        self._last_downloads: dict[str, Future[str]] = {}  # by mirror, the last one that has ended
         self._download_problems: list[Problem] = []
         self._failure_count = 0
         self._refresh_problems: list[Problem] = []
@@ -80,18 +91,11 @@ class MembershipPoller:
         directory = configuration.directory
         if (subscription := read_subscription(directory)) is None:
             return
-        digests, errors = set(), []
-        for url in subscription.urls:
-            try:
-                file_url = f"{url}/{get_site_file_name(configuration.site_id)}"
-                digests.add(self._fetch_digest(file_url, subscription.file_digest))
-            except DownloadError as error:
-                errors.append(error)
-        if not digests:
-            raise errors[0]
+        if not (digests := self._fetch_digests(subscription, configuration.site_id)):
+            return
         self._download_problems, self._failure_count = [], 0
         work = (
-            digests - {subscription.file_digest},
+            set(digests.values()) - {subscription.file_digest},
             subscription.has_unpublished_card(directory) and compute_card_digest(directory),
             subscription.is_key_switch_due(),
             subscription.accept_neighbors and list(_list_unapproved_ids(configuration)),
@@ -101,11 +105,26 @@ class MembershipPoller:
         elif work != self._refreshed_work or time.monotonic() >= self._retry_time:
             self._retry_delay_s = 2 * self._retry_delay_s if work == self._refreshed_work else 1.0
             self._retry_delay_s = min(self._retry_delay_s, MAX_RETRY_DELAY_S)
-            problems = _run_refresh_process(configuration)
+            problems = _run_refresh_process(configuration, set(subscription.urls) - digests.keys())
             for problem in set(problems).difference(self._refresh_problems):
                 logger.warning(problem.message)
             self._refresh_problems, self._refreshed_work = problems, work
             self._retry_time = time.monotonic() + self._retry_delay_s if problems else math.inf
+
+    def _fetch_digests(self, subscription: Subscription, site_id: str) -> dict[str, str]:
+        """Return each mirror's last answer, unless it has failed. Raise if all have failed."""
+        running, last = self._running_downloads, self._last_downloads
+        for url in subscription.urls:
+            if url not in running:
+                arguments = f"{url}/{get_site_file_name(site_id)}", subscription.file_digest
+                running[url] = start_download(partial(self._fetch_digest, *arguments))
+        wait(running.values(), MIRROR_WAIT_S)
+        last |= {url: running.pop(url) for url in list(running) if running[url].done()}
+        ended = {url: last[url] for url in subscription.urls if url in last}
+        digests = {url: item.result() for url, item in ended.items() if not item.exception()}
+        if ended and not digests:
+            raise DownloadError(str(next(iter(ended.values())).exception()))
+        return digests
 
     def _fetch_digest(self, url: str, applied_digest: str) -> str:
         cached, headers = self._files.get(url, _CachedFile("", "")), {}
@@ -142,10 +161,12 @@ def _get_validator(headers: Message) -> str:
     return ""
 
 
-def _run_refresh_process(configuration: SiteConfiguration) -> list[Problem]:
+def _run_refresh_process(
+    configuration: SiteConfiguration, skipped_urls: Iterable[str]
+) -> list[Problem]:
     with open(create_memory_file("splitcast-refresh"), "rb") as result:
         arguments = str(configuration.directory), str(os.getpid()), str(result.fileno())
-        pid = spawn_module(REFRESH_MODULE, arguments, [signal.SIGIO])
+        pid = spawn_module(REFRESH_MODULE, (*arguments, *skipped_urls), [signal.SIGIO])
         timer = threading.Timer(REFRESH_TIMEOUT_S, os.kill, (pid, signal.SIGKILL))
         timer.daemon = True
         timer.start()
@@ -178,6 +199,8 @@ def _list_membership_problems(
         message = "the manifest's signature has expired, so a mirror may withhold a newer revision"
         remedy = "ask the region's maintainer to run `splitcast region publish` again"
         yield Problem("manifest_expired", "warning", message, remedy)
+    if subscription.revision > configuration.manifest.revision:
+        return  # the revision is refused, so the joined manifest may list a removed neighbor
     for neighbor_id in _list_unapproved_ids(configuration):
         certificates = configuration.manifest.sites[neighbor_id].certificates
         fingerprints = " or ".join(map(compute_fingerprint, certificates))
