@@ -109,6 +109,7 @@ def start_proxy(stack):
     server.server_activate()
     threading.Thread(target=server.serve_forever, args=(0.02,), daemon=True).start()
     stack.callback(server.shutdown)
+    server.environment = {"https_proxy": f"http://user:p%40ss@127.0.0.1:{server.server_address[1]}"}
     return server
 
 
@@ -148,9 +149,8 @@ def test_enrolled_sites_connect_after_consent_and_follow_a_move_and_a_rotation()
     with ExitStack() as stack:
         stack.enter_context(run_registrar())
         proxy = start_proxy(stack)
-        environment = {"https_proxy": f"http://user:p%40ss@127.0.0.1:{proxy.server_address[1]}"}
         a = enroll_site(stack, "a", "b")
-        b = enroll_site(stack, "b", "a", "--outbound-only", environment)
+        b = enroll_site(stack, "b", "a", "--outbound-only", proxy.environment)
         wait_until(lambda: "neighbor_awaiting_consent" in list_problem_codes(a))
         wait_until(lambda: "neighbor_not_approved" in str(get_json(a, "/v1/status")))
         invoke(f"site approve a {get_fingerprint('b')}")
@@ -184,7 +184,8 @@ def test_outbound_only_sites_need_a_relay_and_survive_the_loss_of_one():
     with ExitStack() as stack:
         url = stack.enter_context(run_registrar())
         a = enroll_site(stack, "a", "b", "--outbound-only --accept-neighbors")
-        b = enroll_site(stack, "b", "a", "--outbound-only")
+        proxy = start_proxy(stack)
+        b = enroll_site(stack, "b", "a", "--outbound-only", proxy.environment)
         wait_until(lambda: "neighbor_without_route" in list_problem_codes(a))
 
         port = reserve_ports(2)
@@ -197,6 +198,7 @@ def test_outbound_only_sites_need_a_relay_and_survive_the_loss_of_one():
         step = get_json(a, "/v1/status")["step"]
         wait_until(lambda: wait_until_mode(a, "joint")["step"] > step + 6)
         assert "neighbor_without_route" not in list_problem_codes(a)
+        assert port in proxy.ports
 
         rotate_key("b", "a")
         step = get_json(b, "/v1/status")["step"]
