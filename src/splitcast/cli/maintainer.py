@@ -4,6 +4,7 @@ import hashlib
 import threading
 import time
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import click
@@ -33,12 +34,13 @@ from splitcast.settings.site_configuration import LOOPBACK_HOSTS, format_address
 from splitcast.system.logs import configure_logging
 
 DEFAULT_REGISTRAR_PORT = 7080
+REGISTRAR_VALIDITY_DAYS = 4  # it renews them itself, so a withheld revision can be reported soon
 
-validity_option = click.option(
+validity_option = partial(
+    click.option,
     "--valid-days",
     "validity_days",
     type=click.IntRange(1, 36_500),
-    default=DEFAULT_VALIDITY_DAYS,
     show_default=True,
     help="After this many days without a new signature, sites report `manifest_expired`.",
 )
@@ -47,7 +49,7 @@ validity_option = click.option(
 @click.command()
 @manifest_argument
 @click.argument("directory", type=NEW_DIRECTORY)
-@validity_option
+@validity_option(default=DEFAULT_VALIDITY_DAYS)
 def publish_revision(manifest_path: Path, directory: Path, validity_days: int) -> None:
     """Sign the manifest, and write it as static files for any web server."""
     manifest = read_manifest(manifest_path)
@@ -88,7 +90,7 @@ def rotate_maintainer_key(manifest_path: Path, stolen: bool) -> None:
 @click.option("--host", default="127.0.0.1", help="Listen address.")
 @click.option("--port", type=PORT, default=DEFAULT_REGISTRAR_PORT, help="Listen port.")
 @click.option("--url", help="URL at which sites reach it.  [default: the last one, or --host's]")
-@validity_option
+@validity_option(default=REGISTRAR_VALIDITY_DAYS)
 def serve_region(
     manifest_path: Path, directory: Path, host: str, port: int, url: str | None, validity_days: int
 ) -> None:

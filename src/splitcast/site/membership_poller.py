@@ -197,7 +197,7 @@ def _list_membership_problems(
         return
     if subscription.expires_at < time.time():
         message = "the manifest's signature has expired, so a mirror may withhold a newer revision"
-        remedy = "ask the region's maintainer to run `splitcast region publish` again"
+        remedy = "check the mirrors, or ask the maintainer to run the registrar or `region publish`"
         yield Problem("manifest_expired", "warning", message, remedy)
     if subscription.revision > configuration.manifest.revision:
         return  # the revision is refused, so the joined manifest may list a removed neighbor
