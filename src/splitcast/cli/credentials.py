@@ -105,6 +105,8 @@ def rotate_certificate(directory: Path, finish: bool, stolen: bool) -> None:
         )
     elif publish_card(directory, instruction) and not finish:
         click.echo("The running site switches to the new key once its neighbors have polled.")
+    if not finish:
+        click.echo("Make a new backup, since earlier ones lack the new key.")
 
 
 @click.command()

@@ -46,7 +46,11 @@ def review_manifest(directory: Path, manifest: Manifest) -> Manifest:
     if entry is None:
         raise InputError(f"the manifest does not list site {card.site_id!r}; {remedy}")
     if read_certificate(documents / IDENTITY_FILE) not in entry.certificates:
-        raise InputError(f"the manifest lists another certificate for this site; {remedy}")
+        raise InputError(
+            f"the manifest lists another certificate for this site; {remedy}. If this site's key "
+            "is revoked, or is restored from before a rotation, first run `splitcast site "
+            "rotate-certificate --stolen`, which names the further steps"
+        )
     # A manifest may lack the site's own changes, but may make none itself.
     joined_path, listed = documents / MANIFEST_FILE, set(entry.detectors)
     differences = listed.symmetric_difference(card.detectors)
