@@ -49,9 +49,10 @@ py-lmdb touches every page of a value that it returns, so the digests cannot com
 One block takes 2.35 s, or 400 ns per detector and minute. Its profile is flat: no function has over 7%, and batches of 32,000 to 262,000 readings cost the same. Skipping the search for a smaller unit while all counts
 are whole removed the only peak, of 10%. The first row predates that, and larger batches of blocks.
 
-Two mistakes:
+Three mistakes:
 
 - The first version waited at a start for one block, in `sleep`. To the watchdog, a worker that neither runs nor publishes is hung, so it killed it every 3 s. A large site now starts with no block.
+- A restart soon after an import screened each changed block before it served: over 66 CPU seconds, of the watchdog's 120. A large site now serves those blocks first, and screens their old changes afterwards.
 - The export of the screening file reads every page, which left 10 GB resident. Each block is now mapped anew after its export.
 
 A block is rebuilt from the store, whose chunks have all detectors. So a rebuild costs one pass over 10 GB. Adding a detector waited for that, and for the screening of an unrelated import: 25 to 41 s at

@@ -193,6 +193,26 @@ def test_large_site_changes_its_blocks_without_reading_the_window(
     site.check_history()
 
 
+def test_large_site_serves_before_it_screens_old_changes(store, monkeypatch, built_ids):
+    site = Site(store)
+    site.post_readings([9, site.row_count], "ab")
+    monkeypatch.setattr(history_loader, "MIN_PARALLEL_READING_COUNT", 0)
+    built_ids.clear()
+    for _ in range(2):  # the first start ends after a save, and before any screening
+        history = SiteHistory(site.parameters, DETECTOR_IDS, LINKS[:-1], None, PARTITION)
+        site.loader = HistoryLoader(store, history)
+        with monkeypatch.context() as patch:
+            patch.delattr(History, "add_old_blocks")
+            site.loader.load_first_blocks()
+        assert [block.is_loaded for block in history.blocks] == [True, True, False]
+        assert history.latest_timestamp == START + INTERVAL_S * (site.row_count - 1)
+        history.blocks[0].save_readings()
+    site.follow_store()
+    history.set_links(LINKS)
+    assert built_ids == []
+    site.check_history()
+
+
 def test_replaced_block_is_freed_without_the_garbage_collector(store):
     site = Site(store)
     gc.collect()

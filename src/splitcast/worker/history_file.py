@@ -72,6 +72,7 @@ class HistoryFile:
         name = xxhash.xxh3_128_hexdigest(msgpack.encode(block.detector_ids))
         self._data_path = state_directory / HISTORY_DIRECTORY / f"{name}.data"
         self.index_path = self._data_path.with_suffix(".index")
+        self.has_current_context = False  # the last loaded readings had its annotations and links
         self._mapped: tuple[io.FileIO, _Index] | None = None
 
     def load_readings(self, block: History) -> ChunkDigests | None:
@@ -90,7 +91,14 @@ class HistoryFile:
             readings = _map_readings(file, index, block.grid)
         except OSError:
             return None
-        block.exchange_readings(lambda _: readings)
+
+        def exchange(empty: ScreenedReadings) -> ScreenedReadings:
+            saved, current = readings.screener, empty.screener
+            self.has_current_context = saved.periods == current.periods
+            self.has_current_context &= np.array_equal(saved.nearby, current.nearby)
+            return readings
+
+        block.exchange_readings(exchange)
         self._mapped = file, index
         return index.chunk_digests
 

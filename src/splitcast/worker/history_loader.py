@@ -55,6 +55,7 @@ MAX_PENDING_VALUE_COUNT = 32_000_000  # of old readings; the blocks with more ar
 MIN_PARALLEL_READING_COUNT = 20_000_000  # fewer take a few seconds in one process
 SAVE_PERIOD_S = 2 * HOUR_S  # of readings, which a restart must screen again
 MIN_SAVE_PERIOD_S = 60.0  # of the clock, for a replay
+MAX_STARTING_CHUNK_COUNT = 200  # that a large site compares with a block's file before it serves
 LOADING_THREAD_COUNT = 4
 
 logger = logging.getLogger(__name__)
@@ -180,12 +181,19 @@ class HistoryLoader:
     def load_first_blocks(self, after_span: Callable[[], object] = lambda: None) -> None:
         """Load the blocks that need little time. `update_blocks` waits for the others."""
         with self._locks.building:
-            self._load_files(self._list_unloaded_blocks(), after_span)
-            blocks = [block for block in self.history.blocks if not block.is_loaded]
+            blocks = self._list_unloaded_blocks()
+            candidates = self._read_files(blocks)
+            if is_large := self._is_large(blocks):
+                self._adopt_without_screening(candidates, after_span)
+            else:
+                self._adopt_candidates(candidates, after_span)
+            # `update_blocks` loads a valid file that needs much screening.
+            valid = {x.block for x in candidates if not self._states[x.block].is_outdated}
+            blocks = [x for x in self.history.blocks if not (x.is_loaded or x in valid)]
             if self._is_large(blocks):
                 self._build_steps = self._build_in_processes(blocks)
                 next(self._build_steps, None)
-            else:
+            elif not is_large:
                 self._build_blocks(blocks, after_span)
 
     def load_new_blocks(self, previous: "HistoryLoader") -> None:
@@ -317,9 +325,8 @@ class HistoryLoader:
             deferred = part if any(_have_common_time(part, x) for x in [*state.pending]) else None
             changes, _ = block.compare_readings(part)
             if len(changes.timestamps):
-                first, last = changes.timestamps.item(0), changes.timestamps.item(-1)
-                latest = latest_timestamps.setdefault(block, block.latest_timestamp or first)
-                if latest - DAY_S <= first and last <= latest + DAY_S:
+                latest = block.latest_timestamp or changes.timestamps.item(0)
+                if _is_near(changes, latest_timestamps.setdefault(block, latest)):
                     block.add_readings(changes)
                 else:
                     deferred = deferred or changes
@@ -389,14 +396,33 @@ class HistoryLoader:
         self._screen_pending_readings(is_blocking=True)
 
     def _load_files(self, blocks: Sequence[History], after_span: Callable[[], object]) -> None:
+        self._adopt_candidates(self._read_files(blocks), after_span)
+
+    def _read_files(self, blocks: Sequence[History]) -> list[_Candidate]:
         def load_file(block: History) -> _Candidate | None:
             digests = self._states[block].file.load_readings(history := block.create_empty_copy())
             return None if digests is None else _Candidate(block, history, digests, True)
 
         with ThreadPoolExecutor(LOADING_THREAD_COUNT, "history-file") as executor:
-            candidates = list(filter(None, executor.map(load_file, blocks)))
-        if candidates:
-            self._adopt_candidates(candidates, after_span)
+            return list(filter(None, executor.map(load_file, blocks)))
+
+    def _adopt_without_screening(
+        self, candidates: list[_Candidate], after_span: Callable[[], object]
+    ) -> None:
+        """Adopt the candidates that need little time. Their old changes become pending."""
+        current, span_s = self._digests.items(), self._store.chunk_span_s
+        candidates = [
+            item
+            for item in candidates
+            if len(current - item.digests.items()) <= MAX_STARTING_CHUNK_COUNT
+            and self._states[item.block].file.has_current_context
+        ]
+        deferred: list[tuple[History, ReadingBlock]] = []
+        self._adopt_candidates(candidates, after_span, deferred)
+        indexes = {x for _, item in deferred for x in (item.timestamps // span_s).tolist()}
+        self._digests = {index: digest for index, digest in current if index not in indexes}
+        with self._locks.changes:
+            self._apply_changes(item for item in deferred if item[0].is_loaded)
 
     def _build_blocks(self, blocks: Sequence[History], after_span: Callable[[], object]) -> None:
         for block in blocks:
@@ -419,17 +445,28 @@ class HistoryLoader:
                 yield
 
     def _adopt_candidates(
-        self, candidates: list[_Candidate], after_span: Callable[[], object]
+        self,
+        candidates: list[_Candidate],
+        after_span: Callable[[], object],
+        deferred: list[tuple[History, ReadingBlock]] | None = None,
     ) -> None:
-        """Bring each candidate up to date, and give its readings to its block."""
+        """Bring each candidate up to date, and give its readings to its block.
+
+        `deferred`, if given, gets the changes that are over a day from its newest reading instead.
+        """
+        if not candidates:
+            return
+        latest_timestamps = {item.history: item.history.latest_timestamp for item in candidates}
         version, valid = self._store.get_version(), {item.history: item for item in candidates}
         for history, changes in self._compare_chunks(
             {item.history: item.digests for item in candidates}, after_span
         ):
             if changes is None:
                 self._states[valid.pop(history).block].is_outdated = True
-            else:
+            elif deferred is None or _is_near(changes, latest_timestamps[history] or 0):
                 history.add_unscreened_readings(changes)
+            else:
+                deferred.append((valid[history].block, changes))
         for history, candidate in valid.items():
             history.screen_readings()
             history.set_nearby(candidate.block.nearby)
@@ -521,6 +558,10 @@ def _add_pending_readings(block: History, state: _BlockState) -> None:
         # The condition is tested with the block locked. A new build of it replaces the list.
         block.add_old_blocks(item for item in items if state.pending is pending)
     del pending[: len(items)]
+
+
+def _is_near(readings: ReadingBlock, timestamp: int) -> bool:
+    return bool((abs(readings.timestamps - timestamp) <= DAY_S).all())
 
 
 def _have_common_time(first: ReadingBlock, second: ReadingBlock) -> bool:
