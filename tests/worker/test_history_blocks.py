@@ -17,7 +17,7 @@ from splitcast.storage.readings import appendices
 from splitcast.storage.readings.changes import ChangePlanner, run_operations
 from splitcast.storage.readings.operations import StoreReadings
 from splitcast.storage.readings.store import ReadingStore
-from splitcast.worker import history_builder, history_loader
+from splitcast.worker import history_block_state, history_builder, history_loader
 from splitcast.worker.history_file import HISTORY_DIRECTORY
 from splitcast.worker.history_loader import HistoryLoader
 from splitcast.worker.screening_file import ScreeningFile
@@ -120,7 +120,7 @@ def built_ids(monkeypatch):
 @pytest.mark.parametrize("seed", range(6))
 def test_any_sequence_of_changes_and_restarts_equals_a_rebuild(store, monkeypatch, seed):
     monkeypatch.setattr(appendices, "MIN_CHUNK_BYTES", 0)
-    monkeypatch.setattr(history_loader, "MIN_SAVE_PERIOD_S", 0)
+    monkeypatch.setattr(history_block_state, "MIN_SAVE_PERIOD_S", 0)
     monkeypatch.setattr(history_loader, "MAX_PENDING_VALUE_COUNT", 2000)
     site, choice = Site(store, QUANTITIES[seed % 3]), random.Random(seed)
     for number in range(48):

@@ -24,7 +24,6 @@ from weakref import WeakMethod
 from splitcast.errors import InputError, StorageError
 from splitcast.history.history import History
 from splitcast.history.site_history import SiteHistory
-from splitcast.protocol.clock import compute_phase
 from splitcast.region.blocks import partition_blocks
 from splitcast.schema.readings import ReadingBlock
 from splitcast.schema.time_grid import DAY_S, HOUR_S
@@ -35,9 +34,11 @@ from splitcast.storage.readings.chunks import CHUNK_INTERVALS, merge_blocks, sel
 from splitcast.storage.readings.operations import Operation
 from splitcast.storage.readings.records import ChunkDigests
 from splitcast.storage.readings.store import ReadingStore
+from splitcast.worker.history_block_state import BlockState, count_values, have_common_time, is_near
 from splitcast.worker.history_builder import build_blocks, derive_block, run_builder_processes
 from splitcast.worker.history_file import HistoryFile, delete_other_files
 from splitcast.worker.history_reader import (
+    compare_chunks,
     find_window_times,
     get_loadable_end,
     list_chunk_indexes,
@@ -53,21 +54,10 @@ MAX_RECENT_ROW_COUNT = 64
 RECENT_TIMEOUT_S = 0.25  # for a block that is being copied or saved
 MAX_PENDING_VALUE_COUNT = 32_000_000  # of old readings; the blocks with more are built again
 MIN_PARALLEL_READING_COUNT = 20_000_000  # fewer take a few seconds in one process
-SAVE_PERIOD_S = 2 * HOUR_S  # of readings, which a restart must screen again
-MIN_SAVE_PERIOD_S = 60.0  # of the clock, for a replay
 MAX_STARTING_CHUNK_COUNT = 200  # that a large site compares with a block's file before it serves
 LOADING_THREAD_COUNT = 4
 
 logger = logging.getLogger(__name__)
-
-
-@dataclass
-class _BlockState:
-    file: HistoryFile
-    is_outdated: bool = False  # it must be built again
-    pending: list[ReadingBlock] = field(default_factory=list)  # for a copy, oldest write first
-    saved_timestamp: int | None = None  # its latest_timestamp at the last save
-    save_time: float = -MIN_SAVE_PERIOD_S  # monotonic
 
 
 @dataclass
@@ -111,7 +101,7 @@ class HistoryLoader:
         self._store, self._state_directory = store, store.environment.directory.parent
         self._screening_file = ScreeningFile(self._state_directory, store)
         self._locks: _Locks = previous._locks if previous else _Locks()
-        self._states: dict[History, _BlockState] = {}
+        self._states: dict[History, BlockState] = {}
         with self._locks.changes:
             # Every loaded block has all changes up to _loaded_version, and no reading that was
             # removed up to _rewrite_version. It has the chunks whose digests are still _digests.
@@ -129,7 +119,7 @@ class HistoryLoader:
         self._applied_version = 0  # the last one that load_recent_writes has added completely
         for block in history.blocks:
             if not (state := previous and previous._states.get(block)):
-                state = _BlockState(HistoryFile(self._state_directory, block, is_read_only))
+                state = BlockState(HistoryFile(self._state_directory, block, is_read_only))
                 block.is_loaded = False
             self._states[block], block.saving_method = state, WeakMethod(self._save_block)
         if previous is None:
@@ -258,7 +248,11 @@ class HistoryLoader:
 
     def save_due_blocks(self) -> None:
         """Save each block once per SAVE_PERIOD_S, and not at the same time as the others."""
-        if blocks := [block for block in self.history.blocks if self._is_save_due(block)]:
+        if blocks := [
+            block
+            for block in self.history.blocks
+            if self._states[block].is_save_due(block.latest_timestamp)
+        ]:
             with self._locks.changes:
                 digests = read_settled_digests(self._store, self._find_times())
                 self._read_new_versions()
@@ -318,20 +312,20 @@ class HistoryLoader:
     def _apply_changes(self, parts: Iterable[tuple[History, ReadingBlock]]) -> None:
         """Add the readings within a day of a block's newest one. The others become pending."""
         latest_timestamps: dict[History, int] = {}
-        value_count = sum(_count_values(x) for y in self._states.values() for x in [*y.pending])
+        value_count = sum(count_values(x) for y in self._states.values() for x in [*y.pending])
         for block, part in parts:
             state = self._states[block]
             # A pending reading may replace one that equals this part's.
-            deferred = part if any(_have_common_time(part, x) for x in [*state.pending]) else None
+            deferred = part if any(have_common_time(part, x) for x in [*state.pending]) else None
             changes, _ = block.compare_readings(part)
             if len(changes.timestamps):
                 latest = block.latest_timestamp or changes.timestamps.item(0)
-                if _is_near(changes, latest_timestamps.setdefault(block, latest)):
+                if is_near(changes, latest_timestamps.setdefault(block, latest)):
                     block.add_readings(changes)
                 else:
                     deferred = deferred or changes
             if deferred and not state.is_outdated:
-                value_count += _count_values(deferred)
+                value_count += count_values(deferred)
                 state.is_outdated = value_count > MAX_PENDING_VALUE_COUNT
                 values = {quantity: array.copy() for quantity, array in deferred.values.items()}
                 state.pending.append(replace(deferred, values=values))  # not a view of all blocks
@@ -344,44 +338,18 @@ class HistoryLoader:
             try:
                 for block, state in self._states.items():
                     if state.pending:
-                        _add_pending_readings(block, state)
+                        state.add_pending_readings(block)
             finally:
                 self._locks.screening.release()
-
-    def _compare_chunks(
-        self, digests: dict[History, ChunkDigests], after_span: Callable[[], object]
-    ) -> Iterator[tuple[History, ReadingBlock | None]]:
-        """Yield the stored readings that a history lacks, or None if it has one that is not stored.
-
-        Only the chunks that do not have the history's `digests` are read.
-        """
-        latest_timestamps = {history: history.latest_timestamp for history in digests}
-        times, span_s = self._find_times(), self._store.chunk_span_s
-        current = read_settled_digests(self._store, times).items()
-        all_indexes, indexes = {*list_chunk_indexes(self._store, times)}, {}
-        for history, latest in latest_timestamps.items():
-            if latest is None or latest in times:
-                equal_items = current & digests[history].items()
-                indexes[history] = all_indexes.difference(index for index, _ in equal_items)
-            else:
-                yield history, None
-        histories, union = list(indexes), set[int]().union(*indexes.values())
-        for span, parts in read_spans(self._store, histories, union, times):
-            span_indexes = range(span.start // span_s, (span.stop - 1) // span_s + 1)
-            for history, part in zip(histories, parts, strict=True):
-                if not indexes[history].isdisjoint(span_indexes):
-                    changes, has_extra = history.compare_readings(part, span)
-                    if has_extra:
-                        indexes[history].clear()
-                    yield history, None if has_extra else changes
-            after_span()
 
     def _find_removed_readings(self) -> None:
         def list_parts() -> Iterator[tuple[History, ReadingBlock]]:
             unbuilt = set(self._list_unbuilt_blocks())
             blocks = [block for block in self.history.blocks if block not in unbuilt]
             digests = dict.fromkeys(blocks, self._digests)
-            for block, changes in self._compare_chunks(digests, lambda: None):
+            for block, changes in compare_chunks(
+                self._store, self.history.parameters.history_days, digests, lambda: None
+            ):
                 if changes is None:
                     self._states[block].is_outdated = True
                 else:
@@ -458,12 +426,15 @@ class HistoryLoader:
             return
         latest_timestamps = {item.history: item.history.latest_timestamp for item in candidates}
         version, valid = self._store.get_version(), {item.history: item for item in candidates}
-        for history, changes in self._compare_chunks(
-            {item.history: item.digests for item in candidates}, after_span
+        for history, changes in compare_chunks(
+            self._store,
+            self.history.parameters.history_days,
+            {item.history: item.digests for item in candidates},
+            after_span,
         ):
             if changes is None:
                 self._states[valid.pop(history).block].is_outdated = True
-            elif deferred is None or _is_near(changes, latest_timestamps[history] or 0):
+            elif deferred is None or is_near(changes, latest_timestamps[history] or 0):
                 history.add_unscreened_readings(changes)
             else:
                 deferred.append((valid[history].block, changes))
@@ -501,14 +472,6 @@ class HistoryLoader:
             )
         except (OSError, StorageError) as error:
             logger.warning("history file not saved", extra={"cause": str(error)})
-
-    def _is_save_due(self, block: History) -> bool:
-        state, latest = self._states[block], block.latest_timestamp
-        if latest is None or latest == state.saved_timestamp:
-            return False
-        offset_s = SAVE_PERIOD_S * compute_phase(state.file.index_path.name)
-        periods = {(x + offset_s) // SAVE_PERIOD_S for x in (latest, state.saved_timestamp or 0)}
-        return len(periods) > 1 and time.monotonic() >= state.save_time + MIN_SAVE_PERIOD_S
 
     def _accept_restored_screening(self) -> None:
         """What a restored screening file has learned replaces what the blocks have."""
@@ -548,29 +511,6 @@ class HistoryLoader:
     def _find_future_timestamp(self) -> None:
         newest = self._store.get_latest_timestamp() or 0
         self.future_timestamp = newest if newest >= self._loaded_end else None
-
-
-def _add_pending_readings(block: History, state: _BlockState) -> None:
-    """They stay in `state.pending` until the block has them."""
-    pending = state.pending
-    items = list(pending)
-    if not state.is_outdated:
-        # The condition is tested with the block locked. A new build of it replaces the list.
-        block.add_old_blocks(item for item in items if state.pending is pending)
-    del pending[: len(items)]
-
-
-def _is_near(readings: ReadingBlock, timestamp: int) -> bool:
-    return bool((abs(readings.timestamps - timestamp) <= DAY_S).all())
-
-
-def _have_common_time(first: ReadingBlock, second: ReadingBlock) -> bool:
-    times, others = first.timestamps, second.timestamps
-    return bool(len(times) and len(others) and times[0] <= others[-1] and others[0] <= times[-1])
-
-
-def _count_values(readings: ReadingBlock) -> int:
-    return sum(array.size for array in readings.values.values())
 
 
 def create_history_loader(

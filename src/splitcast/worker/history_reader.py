@@ -1,7 +1,7 @@
 """Reads the store's chunks, which have all of a site's detectors, in the columns of its blocks."""
 
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import accumulate, pairwise
 
 import numpy as np
@@ -71,6 +71,38 @@ def read_spans(
                 for own_keys, (start, stop) in zip(block_keys, bounds, strict=True)
             ],
         )
+
+
+def compare_chunks(
+    store: ReadingStore,
+    history_days: int,
+    digests: dict[History, ChunkDigests],
+    after_span: Callable[[], object],
+) -> Iterator[tuple[History, ReadingBlock | None]]:
+    """Yield the stored readings that a history lacks, or None if it has one that is not stored.
+
+    Only the chunks that do not have the history's `digests` are read.
+    """
+    latest_timestamps = {history: history.latest_timestamp for history in digests}
+    times, span_s = find_window_times(store, history_days, get_loadable_end()), store.chunk_span_s
+    current = read_settled_digests(store, times).items()
+    all_indexes, indexes = {*list_chunk_indexes(store, times)}, {}
+    for history, latest in latest_timestamps.items():
+        if latest is None or latest in times:
+            equal_items = current & digests[history].items()
+            indexes[history] = all_indexes.difference(index for index, _ in equal_items)
+        else:
+            yield history, None
+    histories, union = list(indexes), set[int]().union(*indexes.values())
+    for span, parts in read_spans(store, histories, union, times):
+        span_indexes = range(span.start // span_s, (span.stop - 1) // span_s + 1)
+        for history, part in zip(histories, parts, strict=True):
+            if not indexes[history].isdisjoint(span_indexes):
+                changes, has_extra = history.compare_readings(part, span)
+                if has_extra:
+                    indexes[history].clear()
+                yield history, None if has_extra else changes
+        after_span()
 
 
 def _list_runs(indexes: Iterable[int], max_length: int) -> list[range]:
