@@ -52,12 +52,18 @@ Each of the three savings is needed: with any one of them undone, the sum is ove
 | Most bytes in 1 s; in 10 s | | 60,524; 427,197 | 60,624; 438,920 | 100,000; 500,000 |
 
 
+With 300 neighbors, 68% of the inputs were fresh at both ends (59% on the hub's worst edge), and no promise was violated. The hub applied 5.0 batches a minute (4.7 at worst) and the leaves 3.5 (1.9).
+The cause of that asymmetry is not established. With a frame in 4 steps, half of the gradients need a frame of their own, and the outbox serves those last. The hub took 79 ms a step, since inputs expire and return in every step.
+
+The simulator ran 1,300 random schedules, of which two failed for the causes below, and 73 on a star of 12 at the minimum budget, where all edges share batches.
+
 ## Wrong guesses and bugs
 - **A tenth of the budget was lost to a refund.** At 300 ms, leaves got 4 to 6 of a set's 8 gradients in the simulator, with 38 of 43 KB/s used. The first guess was the window, and
   using the mean of the edges' retransmission counts instead of their maximum changed not one number. In fact a frame prepays an acknowledgment. On an edge with a frame in every second step it was refunded
   in the next step, into a full bucket, and charged again a step later. Keeping the credit alone gave 8 of 8 on 299 of 300 edges.
 - **A neighbor could delay a step.** The phase followed the edges' rates in both directions. Seed 63 made a buggy neighbor ask for other rates and back, and the check of P8 saw a gap of 0.55 s. The phase now only moves earlier.
-- **The first ladder of rates** halved frames and batches together. At 300 neighbors it chose a frame in 5 steps and left 16% of the budget unused, with 61% of the inputs fresh. Alternating the two gives 4 steps and 75%.
+- **Each reconfiguration ended all connection attempts.** Seed 432 held the repeated dials for 14 s, and the kernel's answers to them exceeded P7 by 61 bytes. Attempts now end only when a peer's entry changes.
+- **The first ladder of rates** halved frames and batches together. In the simulator, with a tenth of 300 neighbors and of the budget, it chose a frame in 5 steps and left 16% of the budget unused, with 61% of the inputs fresh. Alternating the two gives 4 steps and 75%.
 - **A hub's change of detectors stalled it,** with no connection closed. Of 1.08 s under the profiler, 0.49 computed the slots and 0.18 loaded 150 certificates four times.
   The slots are now computed on the history thread, and the certificates loaded only when they change.
 

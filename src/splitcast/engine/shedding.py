@@ -36,6 +36,8 @@ def get_batch_rank(batch_step: int) -> int:
 
 
 class UpdateShedder:
+    """Adapts the count of kept batches to how late the recent steps started and were saved."""
+
     def __init__(self) -> None:
         self.kept_count = RANK_COUNT + MAX_RESERVE_COUNT  # of every RANK_COUNT batches
         self.is_forecast_late = False

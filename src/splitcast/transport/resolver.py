@@ -8,6 +8,8 @@ Address = tuple[socket.AddressFamily, Any]
 
 
 class Resolver:
+    """The last known addresses of one host, which a thread of its own looks up again."""
+
     def __init__(self, host: str, port: int) -> None:
         self._host, self._port = host, port
         self._addresses: tuple[Address, ...] = ()

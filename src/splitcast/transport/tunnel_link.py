@@ -18,6 +18,8 @@ Preamble = Iterator[bytes]
 
 
 class TunnelLink(SocketLink):
+    """Runs its `Preamble` as the first part of the handshake, and is then a plain link."""
+
     def __init__(
         self,
         tcp_socket: socket.socket,
