@@ -89,6 +89,29 @@ Opening a store prefetched its last 1,350 large values, which is 10 GB here. It 
 A large site's forecast changes with each post, and was written every 10 s. It is now written once per origin from 6,000 detectors on, with compressed values, and its baselines are computed off the step thread.
 With random forecasts for 20,000 detectors, that takes 0.03 cores and 2.8 GB a day. The scores stay exact; scoring a sample of the detectors was not needed.
 
+## The result
+
+`python -m benchmarks.large_history DIRECTORY --detectors N --minutes 8`, without the model, in one run each. Each minute has 100 posts and the correction of a 20-day-old reading.
+
+| Detectors | 200 | 2,000 |
+|---|---|---|
+| First start: CPU s; wall s | 5.3; 5.5 | 45.5; 12.2 |
+| Restart, CPU s | 0.2 | 0.9 |
+| The feed: cores; GB written a day | 0.043; 6.4 | 0.078; 10.8 |
+| From a stored post to the history, ms: mean; longest | 5.6; 79 | 22; 46 |
+| Resident after reading the whole window, MB | 108 | 638 |
+
+A first start of 20,000 detectors therefore needs about 450 CPU seconds on this machine, which 4 cores cannot give in 90 s. The whole site took 144 to 185 s at a load average near 60, and then had 5.9 to 7.3 GB.
+
+What is left, in order of value:
+
+- The first start needs cheaper screening, or a first forecast from the last few days.
+- A post to an old chunk rewrites it. One a minute writes about 23 GB a day at 20,000 detectors.
+- A deletion, and the background rebuild for a new detector, read the whole window from the store.
+- A backup of 2,000 detectors takes 33 s. Deflate runs at 51 MB/s on one core, which explains about two thirds of that. `site doctor` and a day's export take 3 to 4 s, and the dashboard's queries under 0.8 s.
+- Adding a detector 20 s after a new link, and 40 s after an import, took 26 s at 2,000 detectors, before and after blocks took their predecessors' columns. The cause was not found.
+- The screening file has 0.96 GB at 20,000 detectors, most of it summaries, and is written whole once a day.
+
 ## A small site
 
 | 50 detectors, 28 days of flows; three alternating runs | Before | Now |
