@@ -1,4 +1,4 @@
-"""Storms, surges and feeds at a wrong scale, which the public data hardly has."""
+"""Storms, surges, dead detectors and wrong scales, which the public data hardly has."""
 
 import numpy as np
 
@@ -16,13 +16,31 @@ from splitcast.schema.time_grid import DAY_S, HOUR_S
 # Of the rows
 STORM_FRACTION = 0.04
 SCALED_FRACTION = 0.06
+DEAD_FRACTION = 0.4  # of the sites in a row
+MAX_DEAD_SHARE = 0.5  # of such a site's detectors
+DEAD_RANGE_S = (600, 28 * DAY_S)
+
+
+def hide_dead_detectors(random: np.random.Generator, window: Window, history_s: Floats) -> None:
+    """Remove the newest readings of random detectors from `window`, and keep their labels.
+
+    `history_s` [site] is each site's history, of which at least the older half stays.
+    """
+    row_count, _, detector_count = window.today.shape
+    site_size, shape = detector_count // len(history_s), (row_count, len(history_s))
+    shares = random.uniform(0, MAX_DEAD_SHARE, shape) * (random.random(shape) < DEAD_FRACTION)
+    is_dead = random.random((row_count, detector_count)) < shares.repeat(site_size, axis=1)
+    shortest_s, longest_s = DEAD_RANGE_S
+    dead_s = shortest_s * (longest_s / shortest_s) ** random.random(is_dead.shape) ** 0.6
+    dead_s = np.minimum(dead_s, history_s.repeat(site_size) / 2) * is_dead
+    is_hidden = _compute_ages(window) < dead_s[:, None, None]  # [B, column, 1 + K, D]
+    window.today[is_hidden[:, :PAST_COUNT, 0]] = np.nan
+    window.days[is_hidden[:, :, 1:]] = np.nan
 
 
 def add_disruptions(random: np.random.Generator, window: Window, site_count: int) -> None:
     """Multiply the readings and labels of some rows of `window`, from a random onset."""
-    ages_s = DAY_S * np.append(0, window.lags) - get_column_offsets(window.grid)[:, None]
-    ages_s[HOUR_COLUMNS] += HOUR_S // 2
-    ages_s = ages_s[..., None]  # [column, 1 + K, 1]
+    ages_s = _compute_ages(window)
     row_count, _, detector_count = window.today.shape
     for row, draw in enumerate(random.random(row_count)):
         if draw < STORM_FRACTION:
@@ -35,6 +53,13 @@ def add_disruptions(random: np.random.Generator, window: Window, site_count: int
         window.today[row] *= factors[:PAST_COUNT, 0]
         window.labels[row] *= factors[LABEL_COLUMNS, 0]
         window.days[row] *= factors[:, 1:]
+
+
+def _compute_ages(window: Window) -> Floats:
+    """Return [column, 1 + K, 1]: the seconds from each column of each day to the origin."""
+    ages_s = DAY_S * np.append(0, window.lags) - get_column_offsets(window.grid)[:, None]
+    ages_s[HOUR_COLUMNS] += HOUR_S // 2
+    return ages_s[..., None]
 
 
 def _draw_storm(

@@ -6,7 +6,7 @@ import numpy as np
 
 from pretraining import augmentation
 from pretraining.augmentation import draw_log_uniform
-from pretraining.disruptions import add_disruptions
+from pretraining.disruptions import add_disruptions, hide_dead_detectors
 from pretraining.networks import RoadNetwork
 from splitcast.history.congestion import compute_free_flow_speeds
 from splitcast.model import correlations
@@ -116,6 +116,7 @@ class Episode:
         window = read_window(self, self.target, self._origins, lags)
         if has_faults and conditions.is_augmented:
             add_disruptions(random, window, self.site_count)
+            hide_dead_detectors(random, window, self._history_s)
         inputs = build_inputs(window, self._estimate_levels(window), self.site_count)
         is_copy = self._is_copy[rows[:, None] + grid.label_rows[0]]
         return replace(inputs, has_label=inputs.has_label & ~is_copy)

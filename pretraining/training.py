@@ -23,7 +23,13 @@ from pretraining.peers import TIMEOUT_S, Peers
 from pretraining.tasks import Task
 from splitcast.model import network
 from splitcast.model.features import ENCODER_FEATURE_COUNT, FEATURES
-from splitcast.model.parameters import SHIPPED_WEIGHTS, ParameterLayout, Tensors, select_member
+from splitcast.model.parameters import (
+    SHIPPED_WEIGHTS,
+    ParameterLayout,
+    Tensors,
+    load_pretrained_weights,
+    select_member,
+)
 from splitcast.model.window import TRAINING_LAGS
 from splitcast.schema.arrays import Floats
 from splitcast.system.tuning import configure_process
@@ -48,6 +54,8 @@ class TrainingOptions:
     frozen_width: int
     online_width: int
     seed: int
+    initial_directory: Path | None = None  # of weights to fine-tune, which define the widths
+    batch_count: int = 1  # that an update waits for, per process
 
 
 class SharedState:
@@ -77,7 +85,8 @@ class SharedState:
 
 def train_weights(tasks: list[Task], options: TrainingOptions, peers: Peers, output: Path) -> None:
     """Write each of SHIPPED_WEIGHTS to the directory `output`."""
-    initial = _create_weights(options)
+    directory = options.initial_directory
+    initial = _read_weights(directory) if directory else _create_weights(options)
     owned = _assign_tensors(initial, peers.count)
     state = SharedState(ParameterLayout({x: initial[x].shape for names in owned for x in names}))
     weights = state.layout.create_views(state.weights)
@@ -98,6 +107,8 @@ def train_weights(tasks: list[Task], options: TrainingOptions, peers: Peers, out
         for worker in workers:
             worker.kill()
             worker.join()
+    if directory:  # the mean of both keeps what the small batches of fine-tuning would forget
+        weights = {name: (tensor + initial[name]) / 2 for name, tensor in weights.items()}
     _save_weights(weights, output)
 
 
@@ -112,7 +123,7 @@ def _run_updates(
     received = np.zeros((peers.count, own_span.stop - own_span.start), np.float32)
     start_time, batch_count = time.monotonic(), 0
     for step in range(1, options.step_count + 1):
-        gradient, count = state.take_gradient(options.process_count)
+        gradient, count = state.take_gradient(options.process_count * options.batch_count)
         peers.exchange_arrays([gradient[span] for span in spans], received)
         gradient[own_span] += received.sum(axis=0)
         gradients = state.layout.create_views(gradient)
@@ -179,6 +190,15 @@ def _create_weights(options: TrainingOptions) -> Tensors:
             tensor[:, -ENCODER_FEATURE_COUNT:] = 0
         weights |= {f"{prefix}.{name}": tensor for prefix in SHIPPED_WEIGHTS}
     return weights
+
+
+def _read_weights(directory: Path) -> Tensors:
+    """Return the tensors of each of SHIPPED_WEIGHTS, which prefixes their names."""
+    return {
+        f"{prefix}.{name}": tensor
+        for prefix in SHIPPED_WEIGHTS
+        for name, tensor in load_pretrained_weights(str(directory / f"{prefix}.npz")).items()
+    }
 
 
 def _assign_tensors(tensors: Tensors, machine_count: int) -> list[list[str]]:
