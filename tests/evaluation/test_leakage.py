@@ -1,9 +1,15 @@
+import numpy as np
 import pytest
 
 from splitcast.errors import InputError
+from splitcast.evaluation.feeds import Feed
 from splitcast.evaluation.leakage import measure_leakage
-from splitcast.evaluation.site_runner import RunOptions
+from splitcast.evaluation.leakage_cases import CASES
+from splitcast.evaluation.leakage_observer import compute_versions
+from splitcast.evaluation.reconstruction import find_max_correlation
+from splitcast.evaluation.site_runner import BacktestSite, RunOptions
 from splitcast.model.config import ModelConfig
+from splitcast.region.topology import extract_site_manifests
 from tests.support.backtest import create_inputs
 
 
@@ -29,3 +35,18 @@ def test_short_readings_and_unknown_sites_are_rejected(tmp_path):
         measure_leakage(*create_inputs(tmp_path), RunOptions(), 10)
     with pytest.raises(InputError, match="'x' is not in the topology"):
         measure_leakage(*create_inputs(tmp_path, hours=72), RunOptions(), 10, "x")
+
+
+@pytest.mark.parametrize(("group_size", "is_exposed"), [(2, True), (3, False)])
+def test_observer_gets_the_difference_of_a_group_without_and_with_a_late_member(
+    tmp_path, group_size, is_exposed
+):
+    manifest, dataset = create_inputs(tmp_path, interval_s=1800, hours=5 * 24)
+    dataset, case = dataset.select_detectors(manifest.sites["a"].detectors), CASES["10% late"]
+    options = RunOptions(ModelConfig(group_size=group_size, level_count=1000))
+    site = BacktestSite(extract_site_manifests(manifest)["a"], "a", Feed(dataset).history, options)
+    versions = compute_versions(site, dataset, case)
+    is_late = case.draw_delays(dataset)[:, 0] > 0
+    added = versions[is_late, -12:]  # 4 columns per detector
+    changes = np.diff(dataset.target_values[:, :1], axis=0, prepend=0)[is_late]
+    assert (find_max_correlation(added, changes) > 0.5) == is_exposed

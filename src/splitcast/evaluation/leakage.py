@@ -76,7 +76,7 @@ def measure_leakage(
     jobs = [
         job
         for name, backtest in backtests.items()
-        for job in plan_jobs(name, backtest, options, observe_neighbor)
+        for job in plan_jobs(name, backtest, options, partial(observe_neighbor, CASES[name]))
     ]
     observations = {
         (name, owner_id): result

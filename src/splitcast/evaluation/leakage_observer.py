@@ -7,10 +7,12 @@ import numpy as np
 
 from splitcast.evaluation.dataset import Dataset
 from splitcast.evaluation.feeds import Feed
+from splitcast.evaluation.leakage_cases import LeakageCase
 from splitcast.evaluation.metrics import Float64s
 from splitcast.evaluation.parallel import Frames
 from splitcast.evaluation.schedule import BacktestSchedule
 from splitcast.evaluation.site_runner import BacktestSite, RunOptions
+from splitcast.model.network import LIVE_CHANNEL_COUNT
 from splitcast.protocol.batch_schedule import get_batch_origins, get_quantity_index
 from splitcast.protocol.messages import (
     EMBEDDING_SIZE,
@@ -24,6 +26,8 @@ from splitcast.protocol.quantization import (
     quantize_payloads,
 )
 from splitcast.region.manifest import Manifest
+from splitcast.schema.arrays import Floats
+from splitcast.schema.readings import ReadingBlock
 
 BATCH_OFFSETS = {MessageKind.TRAINING_EMBEDDING: PIPELINE_DEPTH, MessageKind.GRADIENT: 0}
 
@@ -35,10 +39,11 @@ class Observations(NamedTuple):
     """
 
     received: dict[MessageKind, Float64s]  # the mean payloads of the training messages
-    sent_live: Float64s | None  # the site's own live embeddings, if it is scored
+    sent_live: Float64s | None  # each version of the site's own embeddings, if it is scored
 
 
 def observe_neighbor(
+    case: LeakageCase,
     manifest: Manifest,
     site_id: str,
     dataset: Dataset,
@@ -72,16 +77,43 @@ def observe_neighbor(
             np.add.at(counts[message.kind], cells, 1)
     return Observations(
         {kind: _join_payloads(sums[kind] / np.maximum(counts[kind], 1)) for kind in BATCH_OFFSETS},
-        _compute_live_embeddings(site, dataset) if options.is_scored else None,
+        compute_versions(site, dataset, case) if options.is_scored else None,
     )
 
 
-def _compute_live_embeddings(site: BacktestSite, dataset: Dataset) -> Float64s:
-    """Return what the trained encoder sends to the only neighbor as each row arrives."""
-    forecaster, feed = site.engine.model.create_forecaster(), Feed(dataset)
+def compute_versions(site: BacktestSite, dataset: Dataset, case: LeakageCase) -> Float64s:
+    """Return each row's embedding as it is sent for training, and what its live version adds.
+
+    The difference of the two describes the detectors that were late. The observer is granted which
+    those were, so each detector has its own columns, which are zero in the other rows.
+    """
+    replayed = _compute_embeddings(site, dataset, np.zeros(dataset.target_values.shape))
+    if (delays := case.draw_delays(dataset)) is None:
+        return replayed
+    live = _compute_embeddings(site, dataset, delays)
+    differences, columns = (replayed - live) * (live != 0), [replayed]
+    for is_late in (delays > 0).T:
+        scores = (is_late - is_late.mean()) @ np.abs(differences)
+        selected = np.argsort(-scores)[:LIVE_CHANNEL_COUNT]
+        is_used = is_late[:, None] & (live[:, selected] != 0)
+        columns += [differences[:, selected] * is_used, live[:, selected] * is_used]
+    return np.hstack(columns)
+
+
+def _compute_embeddings(site: BacktestSite, dataset: Dataset, delays: Floats) -> Float64s:
+    """Return what the trained encoder sends to the only neighbor as each row arrives.
+
+    `delays` [row, detector] are 0, 1 or infinite.
+    """
+    forecaster, history = site.engine.model.create_forecaster(), Feed(dataset).history
     payloads: list[bytes | None] = []
-    for row in range(1, dataset.row_count + 1):
-        encoding = forecaster.encode_live(feed.advance_to(row), dataset.get_time(row))
+    for stop in range(1, dataset.row_count + 1):
+        start = max(stop - 1 - (delays[stop - 2] == 1).any(), 0)
+        block = dataset.get_block(start, stop)
+        is_pending = np.arange(start, stop)[:, None] + delays[start:stop] >= stop
+        values = {x: np.where(is_pending, np.float32(np.nan), y) for x, y in block.values.items()}
+        history.add_readings(ReadingBlock(block.timestamps, block.detector_ids, values))
+        encoding = forecaster.encode_live(history, dataset.get_time(stop))
         payloads += quantize_payloads(encoding.embeddings)
     return _join_payloads(dequantize_payloads(payloads, LIVE_ROW_COUNT).astype(float))
 
