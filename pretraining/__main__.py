@@ -8,6 +8,7 @@ import click
 
 from pretraining.networks import read_corpus, write_corpus
 from pretraining.peers import Peers
+from pretraining.reliability.training import ReliabilityOptions, train_reliability
 from pretraining.sources import load_networks
 from pretraining.tasks import build_tasks
 from pretraining.training import TrainingOptions, train_weights
@@ -39,6 +40,13 @@ def collect_corpus(sources: Path, corpus: Path) -> None:
 @click.option("--host-index", default=0, help="This machine's index in --hosts.")
 @click.option("--port", default=7400, help="Of the first machine; each next one adds 1.")
 @click.option("--seed", default=0)
+@click.option(
+    "--initial",
+    "initial_directory",
+    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    help="A directory of weights to fine-tune.",
+)
+@click.option("--batches", "batch_count", default=1, help="Per update and process.")
 def train_network(
     corpus: Path, output: Path, hosts: str, host_index: int, port: int, **options: Any
 ) -> None:
@@ -50,6 +58,25 @@ def train_network(
     tasks = build_tasks(read_corpus(corpus), options["process_count"])
     with Peers(hosts.split(","), host_index, port) as peers:
         train_weights(tasks, TrainingOptions(**options), peers, output)
+
+
+@main.command("train-reliability", context_settings={"show_default": True})
+@click.argument("corpus", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@click.argument("output", type=click.Path(dir_okay=False, path_type=Path))
+@click.option("--steps", "step_count", default=20_000)
+@click.option("--learning-rate", default=6e-3)
+@click.option("--processes", "process_count", default=len(os.sched_getaffinity(0)))
+@click.option("--seed", default=0)
+@click.option(
+    "--initial",
+    "initial_path",
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    help="A file of weights to fine-tune.",
+)
+def train_reliability_network(corpus: Path, output: Path, **options: Any) -> None:
+    """Write the weights of the reliability network to the file OUTPUT."""
+    tasks = build_tasks(read_corpus(corpus), options["process_count"])
+    train_reliability(tasks, ReliabilityOptions(**options), output)
 
 
 if __name__ == "__main__":

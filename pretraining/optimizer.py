@@ -6,7 +6,7 @@ from splitcast.schema.arrays import Floats
 
 WEIGHT_DECAY = 0.05
 MOMENTUM_DECAY = 0.95
-HIDDEN_NAMES = ("input", "values", "expand", "reduce")
+HIDDEN_NAMES = ("input", "values", "expand", "reduce", "gates0", "gates1")
 
 
 class TensorOptimizer:

@@ -63,7 +63,6 @@ def mark_known_issue(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@mark_known_issue("GS4: only a whole day under the lowest day's peak leaves the envelope")
 @pytest.mark.parametrize("age_s", [6 * HOUR_S, 3 * DAY_S])
 def test_single_detector_at_a_third_of_its_flow_is_flagged(age_s):
     onset = MONDAY + 21 * DAY_S + 6 * HOUR_S

@@ -105,6 +105,13 @@ def adjust_forecasts(
         bounds = _compute_deviation_bounds(history, health)
         lower = np.where(is_deviating, np.fmin(lower, bounds[0]), lower)
         upper = np.where(is_deviating, np.fmax(upper, bounds[1]), upper)
+    if health.doubts is not None and (is_doubted := health.is_doubted[:, None]).any():
+        # Each outcome can be a single reading, so it is rounded first.
+        outcomes = round_readings(history, np.sort(health.doubts.outcomes, axis=0), target)
+        noise = round_geometrically(health.noise, NOISE_RESOLUTION)[:, None]
+        lows, highs = _compute_bounds(outcomes[:, :, None], noise, target)
+        lower = np.where(is_doubted, np.fmin(lower, lows[0], dtype=np.float32), lower)
+        upper = np.where(is_doubted, np.fmax(upper, highs[1], dtype=np.float32), upper)
     if (shares := health.open_shares) is not None:
         speed_factors = np.where(shares > 0, np.float32(1), np.float32(np.nan))
         shares = speed_factors if target == "speed" else shares

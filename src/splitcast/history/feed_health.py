@@ -108,6 +108,15 @@ class FeedHealth:
             self._add_disruptions(shifts, self._stop_row + np.arange(hour_rows))
             self._flags["undeclared"] = is_closed & self._flags["planned"]
         self._flags["undecided"] |= self.is_deviating.any(axis=0) & ~self._flags["implausible"]
+        self.doubts = screener.state.doubts
+        # [D] The reliability network doubts the newest readings, to which no other rule applies.
+        self.is_doubted = np.zeros_like(is_closed)
+        if self.doubts is not None:
+            self.is_doubted = is_present.any(axis=0) & (newest == Cause.NONE)
+            self.is_doubted &= self.doubts.probabilities > 0
+            self.is_doubted &= ~(self._flags["stuck"] | self._flags["implausible"])
+            self.is_doubted |= newest == Cause.IMPROBABLE
+            self._flags["undecided"] |= self.is_doubted
         self.is_closed: Booleans = is_closed  # [D] by the readings, and without a declaration
         is_restricted = is_closed | self.may_be_closed | self._flags["no_readings"]
         if is_restricted.any() or self.open_shares is not None:
@@ -163,6 +172,12 @@ class FeedHealth:
         return np.asarray(
             self.envelope.deviation_starts.min(axis=0, where=self.is_deviating, initial=NO_ROW)
         )
+
+    def get_doubt_start(self, column: int) -> int | None:
+        """Return the Unix time since which the detector's readings are doubted, if they are."""
+        if self.doubts is None or not (self.is_doubted[column] and self.doubts.evidence[column]):
+            return None
+        return int(self.doubts.start_times[column])
 
     def _find_steady_queues(self) -> Booleans:
         """Return [D]: the speeds beside another target that would be stuck, but for a queue."""

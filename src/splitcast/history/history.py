@@ -342,7 +342,9 @@ class History:
                         start = min(start, self.find_speed_fault_start(detector_id) or start)
                     start = min(start, shift_start or start) if flag in SHIFT_FLAGS else start
                     if flag == "undecided":
-                        start = min(start, deviation_starts.item(self._columns[detector_id]))
+                        column = self._columns[detector_id]
+                        start = min(start, deviation_starts.item(column))
+                        start = min(start, self.get_health(origin).get_doubt_start(column) or start)
                     starts.setdefault(flag, {})[detector_id] = start
         return starts
 

@@ -26,7 +26,8 @@ from splitcast.schema.time_grid import DAY_S, HOUR_S, TimeGrid
 
 MAX_COVARIATE = 250.0  # above any speed or occupancy; 255 is a common error code
 MAX_COVARIATE_FLOW = 30_000.0  # above any hourly count, and within the range of float16
-IS_RUN_CAUSE = np.array([cause in (Cause.STUCK, Cause.DEAD, Cause.CLOSED) for cause in Cause])
+IS_RUN_CAUSE = np.isin(list(Cause), (Cause.STUCK, Cause.DEAD, Cause.CLOSED, Cause.IMPROBABLE))
+ONSET_BIN_COUNT = 2  # before the first improbable reading, in which its fault may have begun
 
 
 class ScreenedReadings:
@@ -228,6 +229,8 @@ class ScreenedReadings:
             values = readings.read_rows(rows, column)[earlier.clip(0), columns]
             is_same = values == values[:, :1]
             is_same &= np.logical_and.accumulate(is_same | np.isnan(values), axis=1)
+            is_recent = np.arange(self._run_rows + 1) <= ONSET_BIN_COUNT * self.grid.rows_per_bin
+            is_same |= (causes[onsets, columns] == Cause.IMPROBABLE) & is_recent & (values >= 0)
             is_same &= earlier >= 0
             is_same &= causes[earlier.clip(0), columns] == Cause.NONE
             runs, ages = np.nonzero(is_same)

@@ -192,7 +192,12 @@ def test_flagged_detector_has_the_end_of_its_normal_readings(api, site):
     flows[:, 0], flows[:, 1] = np.nan, 31.5
     site.add_readings(ORIGIN - 300, flows)
     expected = {"stale": {"a": "2024-01-08T07:31:00Z"}, "stuck": {"b": "2024-01-08T06:31:00Z"}}
-    assert get_json(api, "/v1/detectors")["flagged_since"] == expected
+    body = get_json(api, "/v1/detectors")
+    assert body["flagged_since"] == expected
+    since = expected["stuck"]["b"]
+    assert body["suspects"] == [
+        {"detector_id": "b", "reason": "stuck", "probability": 1, "since": since}
+    ]
 
 
 def test_detectors_have_the_operators_details(api):

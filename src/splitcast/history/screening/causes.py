@@ -18,6 +18,7 @@ class Cause(IntEnum):
     WRONG_SCALE = 6  # the whole site is off by one factor
     STUCK = 7  # an improbable run of one value
     DEAD = 8  # an improbable run of zeros, while linked detectors count traffic
+    IMPROBABLE = 9  # plausible by itself, but not beside its earlier days and its peers
 
 
 FIRST_SUSPECT = Cause.SPIKE  # this cause and all later ones mean that the reading is wrong

@@ -144,6 +144,7 @@ class EnvelopeChecker:
         """
         is_present = values >= 0
         is_followed = (causes == np.uint8(Cause.NONE)) | (causes == np.uint8(Cause.SHIFTED))
+        is_followed |= causes == np.uint8(Cause.IMPROBABLE)  # which is followed after a day
         is_level = (causes == np.uint8(Cause.EXCESS)) | (causes == np.uint8(Cause.WRONG_SCALE))
         sums = self._sum_selected(values, is_followed & is_present)
         is_masked = np.zeros(sums.shape[1:], np.bool_)

@@ -40,6 +40,9 @@ from splitcast.history.screening.reference import (
     interpolate_typical,
     summarize_day,
 )
+from splitcast.history.screening.reliability.checker import JUDGED_TARGETS, ReliabilityChecker
+from splitcast.history.screening.reliability.doubts import create_doubts
+from splitcast.history.screening.reliability.profile import MIN_DAY_COUNT, Profile, build_profile
 from splitcast.history.screening.rules import (
     ERROR_CODES,
     RECENT_ROWS,
@@ -90,6 +93,8 @@ class Screener:
         self._speed_shifts = ShiftFinder("speed", readings, grid.interval_s)
         self._target_checker = EnvelopeChecker(grid, target, 0)
         self._speed_checker = EnvelopeChecker(grid, "speed", 1)
+        self._reliability_checker = ReliabilityChecker(grid, target, readings)
+        self._profile: tuple[Reference | None, Profile] | None = None  # by its reference
         self.periods: frozenset[Period] = frozenset()
         self._empty_state = self.state = create_empty_state(width)
         self.first_state = self._empty_state  # at the start of the window's first day
@@ -141,6 +146,7 @@ class Screener:
         for end in sorted(row for row in boundaries if start < row <= stop):
             state = self._begin_rows(start, state, confirmations)
             state = self._check_envelope(range(start, end), self._screen_rows(start, end, state))
+            state = self._check_reliability(range(start, end), state, confirmations)
             if end % day_rows == 0 or end >= recent_row:
                 self._checkpoints[end] = state
             if end % day_rows == 0 and state.reference is not None:
@@ -285,33 +291,16 @@ class Screener:
                 is_excess=state.is_excess & ~is_reset,
                 zero_evidence=state.zero_evidence * ~is_reset,
                 envelope=state.envelope.clear_columns(is_reset),
+                doubts=state.doubts and state.doubts.clear_columns(is_reset),
             )
         elif state.reference is not None and row % self._rows_per_day:
             return state
         today = row // self._rows_per_day
-        days = [day for day in self._summaries if day >= today - REFERENCE_DAYS]
-        # The empty last summary stands for today.
-        empty = np.full((len(Statistics._fields), HOURS, self._width), np.nan, np.float32)
-        summaries = np.array([*(self._summaries[day] for day in days), empty])
-        times = np.array([*days, today])[:, None] * DAY_S + np.arange(HOURS) * HOUR_S
-        first_rows = np.zeros(self._width, np.int64)
-        for period in confirmations:
-            if period.first_row <= row:
-                np.maximum.at(first_rows, list(period.columns), period.first_row)
-                day_indices, hours = np.nonzero(times < period.first_row * self._grid.interval_s)
-                summaries[day_indices[:, None], :, hours[:, None], list(period.columns)] = np.nan
-        # Each earlier day's hours move to the hours of today that have the same local time.
-        local_times = self._grid.convert_to_local(times.ravel()).reshape(times.shape)
-        offsets_s = local_times - times
-        if (changes := (offsets_s[-1] - offsets_s) // HOUR_S).any():
-            sources = (np.arange(HOURS) + changes) % HOURS
-            summaries = np.take_along_axis(summaries, sources[:, None, :, None], axis=2)
-            local_times = np.take_along_axis(local_times, sources, axis=1)
-        is_weekend = self._grid.get_weekdays(local_times // DAY_S) >= SATURDAY
+        summaries, is_same_type, ages, first_rows = self._align_summaries(row, confirmations)
         reference = build_reference(
             summaries,
-            is_weekend == is_weekend[-1],
-            today - np.array([*days, today]),
+            is_same_type,
+            ages,
             state.reference,
             is_reset,
             self._tolerances,
@@ -338,13 +327,55 @@ class Screener:
                 self._targets, self.causes, first_rows, today, factors, self._grid.interval_s
             )
         envelope = state.envelope
-        if row % self._rows_per_day == 0 and today - 1 in days:
-            means = summaries[days.index(today - 1), [MEAN_FIELD, SPEED_FIELD]]
-            means = np.roll(means, offsets_s[-1, HOURS // 2] // HOUR_S, axis=1)
+        if row % self._rows_per_day == 0 and 1 in ages:
+            means = summaries[ages.tolist().index(1), [MEAN_FIELD, SPEED_FIELD]]
+            noon = np.array([today * DAY_S + DAY_S // 2])
+            means = np.roll(means, self._grid.get_local_hours(noon)[0] - HOURS // 2, axis=1)
             envelope = envelope.learn_day(means, (today - 1) * DAY_S)
         return replace(
             state, reference=reference, level=level, envelope=envelope, learned_factors=factors
         )
+
+    def _align_summaries(
+        self, row: int, confirmations: list[Period]
+    ) -> tuple[Floats, Booleans, Integers, Integers]:
+        """Return the first three arguments of build_reference, and each confirmed start [D]."""
+        today = row // self._rows_per_day
+        days = [day for day in self._summaries if day >= today - REFERENCE_DAYS]
+        # The empty last summary stands for today.
+        empty = np.full((len(Statistics._fields), HOURS, self._width), np.nan, np.float32)
+        summaries = np.array([*(self._summaries[day] for day in days), empty])
+        times = np.array([*days, today])[:, None] * DAY_S + np.arange(HOURS) * HOUR_S
+        first_rows = np.zeros(self._width, np.int64)
+        for period in confirmations:
+            if period.first_row <= row:
+                np.maximum.at(first_rows, list(period.columns), period.first_row)
+                day_indices, hours = np.nonzero(times < period.first_row * self._grid.interval_s)
+                summaries[day_indices[:, None], :, hours[:, None], list(period.columns)] = np.nan
+        # Each earlier day's hours move to the hours of today that have the same local time.
+        local_times = self._grid.convert_to_local(times.ravel()).reshape(times.shape)
+        offsets_s = local_times - times
+        if (changes := (offsets_s[-1] - offsets_s) // HOUR_S).any():
+            sources = (np.arange(HOURS) + changes) % HOURS
+            summaries = np.take_along_axis(summaries, sources[:, None, :, None], axis=2)
+            local_times = np.take_along_axis(local_times, sources, axis=1)
+        is_weekend = self._grid.get_weekdays(local_times // DAY_S) >= SATURDAY
+        return summaries, is_weekend == is_weekend[-1], today - np.array([*days, today]), first_rows
+
+    def _check_reliability(
+        self, rows: range, state: ScreeningState, confirmations: list[Period]
+    ) -> ScreeningState:
+        if self._target not in JUDGED_TARGETS or len(self._summaries) < MIN_DAY_COUNT:
+            return state
+        if self._profile is None or self._profile[0] is not state.reference:
+            summaries, is_same_type, ages, _ = self._align_summaries(rows.start, confirmations)
+            days, rows_per_bin = Statistics(*summaries.swapaxes(0, 1)), self._grid.rows_per_bin
+            profile = build_profile(days, is_same_type, ages, self.nearby, rows_per_bin)
+            self._profile = state.reference, profile
+        doubts = self._reliability_checker.check_rows(
+            state.doubts or create_doubts(self._width), self._profile[1], rows, self.causes
+        )
+        return replace(state, doubts=doubts)
 
     def _check_envelope(self, rows: range, state: ScreeningState) -> ScreeningState:
         envelope = self._target_checker.check_rows(state.envelope, rows, self._targets, self.causes)
@@ -485,6 +516,7 @@ class Screener:
             usable_totals=state.usable_totals + (np.fmax(values, 0) * is_usable).sum(axis=0),
             envelope=state.envelope,
             learned_factors=state.learned_factors,
+            doubts=state.doubts,
         )
 
     def _find_queues(self, rows: range, reference: Reference) -> tuple[Booleans, Booleans]:

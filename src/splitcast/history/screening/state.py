@@ -8,6 +8,7 @@ import numpy as np
 from splitcast.history.ring import NO_ROW
 from splitcast.history.screening.envelope import Envelope, create_envelope
 from splitcast.history.screening.reference import Reference
+from splitcast.history.screening.reliability.doubts import Doubts
 from splitcast.history.screening.shifts import LevelState
 from splitcast.schema.arrays import Booleans, Floats, Integers, select_columns
 
@@ -29,6 +30,7 @@ class ScreeningState:
     usable_totals: Floats
     envelope: Envelope
     learned_factors: tuple[float, ...] = ()  # between units; the usual counts are their multiples
+    doubts: Doubts | None = None  # None before the first judged row
 
 
 def create_empty_state(width: int) -> ScreeningState:
@@ -59,6 +61,8 @@ def select_state_columns(
             changes[name] = select_columns(value, sources, getattr(empty, name).item())
         elif isinstance(value, Envelope):
             changes[name] = value.select_columns(sources, speed_sources)
+        elif isinstance(value, Doubts):
+            changes[name] = value.select_columns(sources)
         elif isinstance(value, LevelState):
             changes[name] = _select_level_columns(value, sources)
         elif isinstance(value, Reference):

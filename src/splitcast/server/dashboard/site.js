@@ -19,6 +19,7 @@ import {
   setPageState,
   startPolling,
 } from "./session.js";
+import { renderSuspects } from "./suspects.js";
 import { describeFlag } from "./terms.js";
 
 const POLL_PERIOD_MS = 1500;
@@ -162,9 +163,10 @@ async function refreshSlowParts() {
     ({ routes }) => renderRoutes(routes),
     () => renderRoutes([]), // outdated travel times must not look current
   );
-  const { flagged_since: flaggedSince, ...site } = await requestJson("v1/detectors");
+  const { flagged_since: flaggedSince, suspects, ...site } = await requestJson("v1/detectors");
   view.flaggedSince = flaggedSince;
   if (JSON.stringify(site) !== JSON.stringify(view.site)) replaceSite(site);
+  renderSuspects(suspects, view);
   refreshAnnotations().catch(showAnnotationError);
   requestAsOperator(() => requestJson("v1/gain")).then(
     (report) => report && renderGainReport(report, view.formatter),
@@ -216,6 +218,7 @@ const ACTIONS = {
     overview.setFilter(describeFlag(flag)[0]);
     if (listFlagged(flag).length) selectDetector(listFlagged(flag)[0]);
   },
+  select: ({ id }) => selectDetector(id),
   notices: () => getElement("notice-section").focus(),
   declare: ({ kind, flag }) =>
     view.site.isProvisional // the form needs the region's time zone

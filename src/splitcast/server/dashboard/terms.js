@@ -35,7 +35,7 @@ const FLAGS = {
   undecided: [
     "Unusual readings, cause unknown",
     "warning",
-    "The readings changed suddenly, or were outside their usual range within the last day. That may be traffic or a fault.",
+    "The readings changed suddenly, differ from those of similar detectors, or were outside their usual range within the last day. That may be traffic or a fault.",
     "Check the road and the feed. If it is real, declare it, or confirm the level if it will last.",
     [CLOSURE, EVENT, CONFIRM],
   ],
@@ -125,6 +125,7 @@ const SUSPECT_CAUSES = {
   wrong_scale: "probably in a wrong unit",
   stuck: "one repeated value",
   dead: "zero while nearby detectors count traffic",
+  improbable: "unlike its earlier days and the similar detectors",
 };
 
 const NEIGHBOR_STATES = {
@@ -171,6 +172,9 @@ export function explainProblem({ code, message, remedy }) {
 
 export const describeSuspectCause = (cause) =>
   `Readings ignored: ${SUSPECT_CAUSES[cause] ?? cause}`;
+
+export const describeSuspectReason = (reason) =>
+  reason === "improbable" ? "Unlike its earlier days and the similar detectors" : describeFlag(reason)[0];
 
 export const describeNeighbor = ({ connection, state }) =>
   describeCode(NEIGHBOR_STATES, connection === "connected" ? state : connection);

@@ -7,6 +7,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import asdict
 
+from splitcast.history.suspects import Reason, rank_suspects
 from splitcast.http.endpoint import Endpoint
 from splitcast.region.detector_details import DetectorDetails, read_detector_details
 from splitcast.region.display_unit import DisplayUnit, get_display_unit
@@ -26,6 +27,13 @@ class Detector(Struct, kw_only=True):
     longitude: Annotated[float | None, describe("WGS 84 degrees")]
 
 
+class SuspectDetector(Struct, kw_only=True):
+    detector_id: Annotated[str, describe("The id in forecasts and readings")]
+    reason: Annotated[Reason, describe("Its flag, or improbable if only the network doubts it")]
+    probability: Annotated[float, describe("That its readings are wrong; 1 for a flag")]
+    since: Annotated[datetime, describe("When the condition began")]
+
+
 class DetectorList(Struct, kw_only=True):
     site_id: Annotated[str, describe("The site that owns the detectors")]
     target: Annotated[Quantity, describe("The quantity that is forecast")]
@@ -43,6 +51,10 @@ class DetectorList(Struct, kw_only=True):
     ]
     flagged_since: Annotated[
         dict[str, dict[str, datetime]], describe("By flag and detector: when the condition began")
+    ]
+    suspects: Annotated[
+        list[SuspectDetector],
+        describe("The detectors that are probably wrong now, the most probable first"),
     ]
 
 
@@ -72,7 +84,8 @@ def list_detectors(call: Call) -> DetectorList:
             **asdict(details.get(detector_id, DetectorDetails())),
         )
     history = call.backend.get_history()
-    starts = history.find_flag_starts(call.backend.get_origin(), call.backend.get_detector_flags())
+    origin = call.backend.get_origin()
+    starts = history.find_flag_starts(origin, call.backend.get_detector_flags())
     return DetectorList(
         site_id=configuration.site_id,
         target=manifest.parameters.target,
@@ -92,6 +105,15 @@ def list_detectors(call: Call) -> DetectorList:
             flag: {key: datetime.fromtimestamp(start, UTC) for key, start in times.items()}
             for flag, times in starts.items()
         },
+        suspects=[
+            SuspectDetector(
+                detector_id=item.detector_id,
+                reason=item.reason,
+                probability=item.probability,
+                since=datetime.fromtimestamp(item.start_time, UTC),
+            )
+            for item in rank_suspects(history.blocks, origin, starts)
+        ],
     )
 
 

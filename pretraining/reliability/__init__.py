@@ -1,0 +1,1 @@
+"""Pretrains the network of `splitcast.history.screening.reliability`."""

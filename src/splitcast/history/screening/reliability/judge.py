@@ -1,0 +1,72 @@
+"""Runs the reliability network, and decides which readings to doubt and which to mask.
+
+The network was trained on fleets with many faults. In a fleet with few, the same evidence is more
+often a real change. So the odds for masking a reading are scaled down by how rarely the block's
+other detectors are doubted. journal/reading-reliability.md has the measurements of the constants.
+"""
+
+import numpy as np
+
+from splitcast.history.screening.reliability import network
+from splitcast.history.screening.reliability.doubts import Doubts
+from splitcast.history.screening.reliability.features import Description
+from splitcast.schema.arrays import Booleans, Floats, Integers, fill_forward
+from splitcast.schema.time_grid import DAY_S
+
+DOUBT_LOGIT = 2.0  # above which a bin is doubted; a probability of 88%
+MAX_SITE_SHARE = 0.4  # of the detectors; if more look wrong at once, the traffic has changed
+TRUST_WEIGHT = 2  # the suspect bins whose evidence one trusted bin removes
+MIN_FLAGGED_S, MIN_FLAGGED_BINS = 1800, 3  # of evidence, to flag readings that are not masked
+MAX_MASKED_S = DAY_S  # after which the readings of an episode are a new level, and only flagged
+FULL_FAULT_SHARE = 0.015  # of the other detectors' bins, from which the odds apply unscaled
+SHARE_EXPONENT = 8.0
+
+
+def judge_bins(
+    doubts: Doubts, description: Description, start_times: Integers, bin_s: int
+) -> tuple[Booleans, Doubts]:
+    """Return which bins [bin, D] to mask, and doubts after them."""
+    weights, is_judged = network.load_weights(), description.is_judged
+    logits, memories = network.run_network(weights, description.features, doubts.states)
+    fault_logits, mask_logits = logits[:, network.FAULT_OUTPUT], logits[:, network.MASK_OUTPUT]
+    is_likely = is_judged & ~description.is_exempt & ((fault_logits > 0) | (mask_logits > 0))
+    is_likely &= (is_likely.sum(axis=1) <= MAX_SITE_SHARE * is_judged.sum(axis=1))[:, None]
+    is_doubted = is_likely & (fault_logits > DOUBT_LOGIT)
+    is_suspect = is_doubted | is_likely & (mask_logits > 0)
+
+    steps = np.where(is_likely, is_suspect, -TRUST_WEIGHT * is_judged)
+    evidence = doubts.evidence + steps.cumsum(axis=0)
+    evidence -= np.minimum(np.minimum.accumulate(evidence), 0)
+    is_onset = is_suspect & (np.concatenate([doubts.evidence[None], evidence[:-1]]) == 0)
+    onset_times = np.maximum.accumulate(is_onset * start_times[:, None])
+    np.maximum(onset_times, doubts.start_times, out=onset_times)
+    is_recent = start_times[:, None] - onset_times < MAX_MASKED_S
+    judged_s = doubts.judged_s + is_judged.cumsum(axis=0) * bin_s
+    doubted_s = doubts.doubted_s + (is_doubted & is_recent).cumsum(axis=0) * bin_s
+    is_masked = is_suspect & is_recent & (mask_logits > compute_mask_limits(doubted_s, judged_s))
+
+    newest = len(is_judged) - 1 - is_judged[::-1].argmax(axis=0), np.arange(is_judged.shape[1])
+    is_flagged = is_masked | is_likely & (evidence >= max(MIN_FLAGGED_S // bin_s, MIN_FLAGGED_BINS))
+    probabilities = (0.5 + 0.5 * np.tanh(0.5 * fault_logits[newest])) * is_flagged[newest]
+    outcomes = description.outcomes.swapaxes(0, 1)[:, *newest]
+    is_masked = fill_forward(is_masked, is_judged, doubts.is_masked)[1:]
+    return is_masked, Doubts(
+        description.averages,
+        np.stack([memory[-1] for memory in memories]),
+        np.where(is_judged[newest], probabilities, doubts.probabilities),
+        np.where(is_judged[newest], outcomes, doubts.outcomes),
+        is_masked[-1].copy(),
+        evidence[-1].copy(),
+        onset_times[-1].copy(),
+        judged_s[-1].copy(),
+        doubted_s[-1].copy(),
+    )
+
+
+def compute_mask_limits(doubted_s: Integers, judged_s: Integers) -> Floats:
+    """Return [bin, D]: the logit above which a reading is masked. Infinite in a healthy fleet."""
+    doubted_s, judged_s = (x.sum(axis=1, keepdims=True) - x for x in (doubted_s, judged_s))
+    with np.errstate(divide="ignore"):
+        shortfalls = np.log(FULL_FAULT_SHARE * (judged_s + DAY_S) / doubted_s)
+    limits: Floats = SHARE_EXPONENT * np.maximum(shortfalls, 0)
+    return limits
