@@ -29,8 +29,9 @@ def judge_bins(
     weights, is_judged = network.load_weights(), description.is_judged
     logits, memories = network.run_network(weights, description.features, doubts.states)
     fault_logits, mask_logits = logits[:, network.FAULT_OUTPUT], logits[:, network.MASK_OUTPUT]
-    is_likely = is_judged & ~description.is_exempt & ((fault_logits > 0) | (mask_logits > 0))
-    is_likely &= (is_likely.sum(axis=1) <= MAX_SITE_SHARE * is_judged.sum(axis=1))[:, None]
+    is_eligible = is_judged & ~description.is_exempt
+    is_likely = is_eligible & ((fault_logits > 0) | (mask_logits > 0))
+    is_likely &= (is_likely.sum(axis=1) <= MAX_SITE_SHARE * is_eligible.sum(axis=1))[:, None]
     is_doubted = is_likely & (fault_logits > DOUBT_LOGIT)
     is_suspect = is_doubted | is_likely & (mask_logits > 0)
 
