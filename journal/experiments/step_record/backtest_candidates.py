@@ -1,4 +1,9 @@
-"""Error by step record. Usage: candidates.py DATA_SET_DIRECTORY TARGET SPAN SEED CANDIDATE..."""
+"""The backtest's errors by step record, for the model of commit 5d818148.
+
+    python backtest_candidates.py DATA_SET_DIRECTORY TARGET SPAN SEED KIND/STRIDE/LEAD [SITE_COUNT]
+
+It prints the errors with the feed on time, late and down. LEAD extrapolates by that many steps.
+"""
 
 import os
 import sys
@@ -8,6 +13,7 @@ import numpy as np
 
 from splitcast.evaluation.backtest import load_inputs, run_backtest
 from splitcast.evaluation.cases import Backtest
+from splitcast.evaluation.dataset import restrict_manifest
 from splitcast.evaluation.schedule import build_schedule
 from splitcast.model.config import ModelConfig
 from splitcast.model.optimizer import Optimizer
@@ -48,14 +54,12 @@ if __name__ == "__main__":
     manifest, dataset = load_inputs(
         directory / "interleaved", directory / "readings.npz", target, int(seed)
     )
-    for candidate in sys.argv[5:]:
-        os.environ["CANDIDATE"] = candidate
-        backtest = Backtest(
-            manifest, dataset, build_schedule(dataset.row_count, span), ModelConfig()
-        )
-        scores = run_backtest(backtest, ["joint"], core_count=1)
-        errors = [
-            scores.sum_sites("joint", x).compute_mae().mean()
-            for x in ("all", "feed_late", "feed_outage")
-        ]
-        print(directory.name, span, seed, candidate, *(f"{x:.4f}" for x in errors), flush=True)
+    os.environ["CANDIDATE"] = candidate = sys.argv[5]
+    if sys.argv[6:]:
+        sites = list(manifest.sites.items())[: int(sys.argv[6])]
+        manifest = restrict_manifest(manifest, {name: site.detectors for name, site in sites})
+    backtest = Backtest(manifest, dataset, build_schedule(dataset.row_count, span), ModelConfig())
+    scores = run_backtest(backtest, ["joint"], core_count=1)
+    names = "all", "feed_late", "feed_outage"
+    errors = [scores.sum_sites("joint", name).compute_mae().mean() for name in names]
+    print(directory.name, span, seed, candidate, *(f"{x:.4f}" for x in errors), flush=True)
