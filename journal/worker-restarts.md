@@ -46,4 +46,6 @@ A site of 50 detectors with 28 days, after its first start, among 10 sites of on
   objects that it inherits, since using an object changes its reference count. We guessed that new objects in the holes of inherited pages
   cause that, and filled the holes before the fork. There are only 2.4 MB of holes, and that gained 1 to 2 MB. It was not kept.
 
-The target of 55 MB is missed. What is left is a smaller history file, or immortal objects, which Python 3.11 lacks.
+The whole history was resident only because the export of the screening state read every page. Since the file is mapped again after that, the same 10 sites
+have 56.2 and 57.3 MB of PSS, against 77.6 and 78.0 for commit 5d818148 beside them. That is 2 to 3 minutes after the start, and more of the history
+becomes resident as batches read it. The 4 MB of shared pages shrink with more sites.
