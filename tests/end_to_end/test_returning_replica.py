@@ -55,6 +55,18 @@ def test_first_post_accepts_a_detector_that_was_added_meanwhile(site, tmp_path):
     assert reply.get("accepted") == 1
 
 
+def test_every_replica_takes_and_forecasts_a_new_detector_without_a_manifest(site, tmp_path):
+    _, (follower, _) = wait_for_roles(site.replicas)
+    (tmp_path / "own.csv").write_text("detector_id\n" + "".join(f"a{n}\n" for n in range(7)))
+    run_command("site", "update", follower.directory, "--detectors", tmp_path / "own.csv")
+
+    def has_new_detector(replica):
+        is_stored = post_reading(replica, TIMESTAMP, 41, "a6").json().get("accepted") == 1
+        return is_stored and send_request(replica, "/v1/forecast?detectors=a6").status == 200
+
+    wait_until(lambda: all(map(has_new_detector, site.replicas)))
+
+
 def test_first_annotation_accepts_a_detector_that_was_added_meanwhile(site, tmp_path):
     closure = {"kind": "closure", "detectors": ["a6"], "end": "2100-01-01T00:00:00Z"}
 
