@@ -74,6 +74,7 @@ def main():
         mask = np.ones(batch.embeddings.shape[:2], bool)
         returned = [(stash[-1], 1e-4 * batch.embeddings)]
         time_call(model.train_batch, batch, batch.embeddings, mask, returned)
+        time_call(model.prepare_batches, step)
         state = time_call(model.get_state)
         forecaster = time_call(model.create_forecaster)
         encoding = time_call(forecaster.encode_live, history, origin)

@@ -130,6 +130,7 @@ class LockstepRegion:
                 mask = np.ones(received.shape[:2], bool)
                 result = model.train_batch(batches[site_id], received, mask, returned[site_id])
                 gradients[site_id] = result.gradients
+                model.prepare_batches(step)
             returned = {s: [(batches[s], self.route_messages(gradients, s))] for s in self.models}
 
     def predict_site(self, site_id, origin=NOON, use_neighbors=True):

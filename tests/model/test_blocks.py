@@ -81,6 +81,7 @@ def train_hub(region, steps):
         batch = region.encode_batch("hub", step)
         mask = np.ones(batch.embeddings.shape[:2], bool)
         results.append(model.train_batch(batch, batch.embeddings, mask, []))
+        model.prepare_batches(step)
     return results
 
 

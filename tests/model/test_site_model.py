@@ -303,8 +303,8 @@ def test_shedding_site_prepares_only_the_batches_that_it_uses_and_each_once(monk
         lambda *x: numbers.extend(y.number for y in x[3]) or prepare(*x),
     )
     for step in range(0, 384, 12):
-        batch = shedding.encode_batch("a", step)
-        shedding.models["a"].train_batch(batch, batch.embeddings, np.ones((1, 2), bool), [])
+        shedding.encode_batch("a", step)
+        shedding.models["a"].prepare_batches(step)
     assert [number for number in numbers if 32 <= number < 48] == [32, 36, 40, 44]
     for step, expected_batch in expected.items():
         batch = shedding.encode_batch("a", step).samples

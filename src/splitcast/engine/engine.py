@@ -265,6 +265,8 @@ class Engine:
         if self._confirmed:
             self.publisher.publish(self._confirmed)
             self.serving_publisher, self._confirmed = self.publisher, None
+            # Half of a large site's work. Before the commit, it would make every step late.
+            self.model.prepare_batches(self.checkpoint.step)
 
     def abort_steps(self, cause: str) -> None:
         """Return to the last saved step. The gradients that the steps consumed stay consumed."""

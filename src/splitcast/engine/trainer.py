@@ -90,7 +90,6 @@ class SplitTrainer:
         # An idle step still sends its embeddings, so the neighbors train as they would otherwise.
         if is_idle := self._model.is_idle_step(step) and not stash.has_shared_gradient():
             stash.take_gradients(step)  # other uses of their batches return further ones
-            self._model.prepare_batches(step)
         elif shedder.keeps_batch(step):
             result, gradients_applied = self._train_batch(step, origin, received)
             values.append(result.gradients)

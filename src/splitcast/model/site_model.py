@@ -116,7 +116,6 @@ class SiteModel:
                 results[quantity] = model.train_batch(
                     self._history, batch, neighbor_embeddings, neighbor_mask, returned
                 )
-        self.prepare_batches(batch.step)
         result = results[batch.samples.quantity]
         if batch.samples.quantity != self._parameters.target:
             return structs.replace(result, loss=self._loss)
@@ -128,7 +127,7 @@ class SiteModel:
         return step % self._schedule.set_length < self._schedule.idle_length
 
     def prepare_batches(self, step: int) -> None:
-        """Do the step's share of the next set of batches, in place of `train_batch`."""
+        """Do the step's share of the next set of batches. Call it after every step."""
         if self._history is not None:
             self._batches.prepare_next_set(self._history, step, self._origin)
 
