@@ -24,6 +24,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [The CPU time of a step outside the model](step-overhead.md)
 - [The model's share of a saved update](update-cost.md)
 - [One flush per saved step](step-log.md)
+- [The small step record](step-record.md)
 - [Checkpoint size](checkpoint-size.md)
 - [The minute's readings](minute-burst.md)
 - [Model compute](model-speed.md)
@@ -35,6 +36,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [Scheduling 400 workers on a few cores](worker-scheduling.md)
 - [400 sites on one machine](process-tuning.md)
 - [From process start to the first forecast](restart-time.md)
+- [Replacing a worker, and the memory of a site](worker-restarts.md)
 - [Does a site's memory grow?](memory-growth.md)
 - [A supervisor that sites do not depend on](supervisor.md)
 - [The systemd unit](systemd-unit.md)
@@ -63,6 +65,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [A pretrained split model](model-pretraining.md)
 - [What a site can still learn: terms, pooling, intervals](model-site-adaptation.md)
 - [Training policy](model-training-policy.md)
+- [What the error gains from the update rate](update-rate.md)
 - [Speed, congestion, and a longer pretraining](model-congestion.md)
 - [Leakage: the attack, and the choice of pooling and noise](leakage.md)
 - [A learned reliability of readings](reading-reliability.md)
