@@ -11,6 +11,7 @@ from tests.support.cluster import (
     create_two_site_region,
     get_json,
     run_command,
+    send_request,
     start_command,
     wait_until,
 )
@@ -136,3 +137,26 @@ def test_only_the_trainer_pulls_and_a_failover_loses_and_replaces_nothing(tmp_pa
             wait_until(lambda x=replica: read_flows(x) == [777, 502, 777, 602])
         files = [path for x in site.replicas for path in Path(x.directory).rglob("*")]
     assert not any(SECRET.encode() in path.read_bytes() for path in files if path.is_file())
+
+
+def test_steady_pulled_speeds_give_a_new_site_its_travel_times(tmp_path):
+    site = build_inventory(create_two_site_region(tmp_path))[0]
+    end = int(time.time()) // 60 * 60
+    rows = (
+        f"{end - 60 * age},a{index},{20 + age % 7},72\n"
+        for age in range(1, 60)
+        for index in range(6)
+    )
+    (incoming := tmp_path / "incoming").mkdir()
+    (incoming / "hour.csv").write_text("timestamp,detector_id,flow,speed\n" + "".join(rows))
+    (tmp_path / "routes.csv").write_text("route_id,detector_id,length_m\nr,a0,500\nr,a1,1500\n")
+    with start_command("site", "run", site.directory):
+        wait_until(lambda: get_json(site, "/v1/forecast"))
+        run_command("site", "source", site.directory, "files", "--directory", incoming)
+        run_command("site", "routes", site.directory, tmp_path / "routes.csv")
+        seconds = wait_until(lambda: get_json(site, "/v1/routes/r").get("travel_time_s", [None])[0])
+        assert 80 < seconds < 125  # 2 km at 72 km/h take 100 s
+        (route,) = get_json(site, "/v1/routes")["routes"]
+        assert (route["route_id"], route["missing_detectors"]) == ("r", [])
+        sample = b'splitcast_route_travel_time_seconds{route="r",horizon_min="15"}'
+        wait_until(lambda: sample in send_request(site, "/metrics/forecasts").body)

@@ -94,7 +94,7 @@ class BlockNetwork:
                 pack_encoder_inputs(inputs, reader.get_mean_counts()),
                 inputs.profile[0].copy(),
                 inputs.unit[0],
-                inputs.has_reading[0, 0] | inputs.day_priors[0].any(axis=0),
+                inputs.has_reading[0].any(axis=0) | inputs.day_priors[0].any(axis=0),
                 compute_interval_factors(inputs),
                 self.run_trunk(inputs),
             )
