@@ -148,6 +148,22 @@ def test_stated_lane_count_rejects_a_snapshot_that_lacks_a_lane():
     assert parsed.rejection_counts == {"incomplete": 1}
 
 
+def test_invalid_lane_is_required_beyond_the_stated_count():
+    rows = [{"id": "a", "t": TIME, "lane": lane, "n": n} for lane, n in enumerate([2, 2, None])]
+    assert get_values(parse_document(rows, lane="lane", lane_count=2)) == {}
+
+
+def test_input_with_a_single_lane_needs_a_stated_count():
+    rows = [{"id": key, "t": TIME, "lane": 1, "kind": kind, "n": 2} for key, kind in ("ax", "ay")]
+    parsed = parse_document(rows, lane=["lane", "kind"])
+    assert (get_values(parsed), parsed.rejection_counts) == ({}, {"incomplete": 2})
+    assert "lane_count" in parsed.describe_rejections()[0]
+    parsed = parse_document(rows, lane=["lane", "kind"], lane_count=2)
+    assert get_values(parsed) == {(START, "a", "flow"): 4}
+    parsed = parse_body(f"time,station,lane,volume\n{TIME},a,1,6\n{TIME},b,2,6", lane_column="lane")
+    assert (get_values(parsed), parsed.rejection_counts) == ({}, {"incomplete": 2})
+
+
 @pytest.mark.parametrize("period", [{}, {"source_interval": "60"}, {"period_column": "p"}])
 def test_lane_column_sums_the_rows_of_a_table(period):
     body = f"""time,station,lane,volume,speed,occupancy,status,p

@@ -14,7 +14,7 @@ from splitcast.ingest.formats.expressions import RecordReader, build_mapping_err
 from splitcast.ingest.formats.mapped_times import convert_time
 from splitcast.ingest.samples.cells import encode_column, quote_text
 from splitcast.ingest.samples.detector_index import UNKNOWN_DETECTOR
-from splitcast.ingest.samples.lanes import Lanes
+from splitcast.ingest.samples.lanes import NAME_SEPARATOR, Lanes
 from splitcast.ingest.samples.mapping import FeedMapping, ValueMapping, list_texts
 from splitcast.ingest.samples.sample_set import ReadContext, SampleSet
 from splitcast.ingest.samples.samples import ERROR_CODES, InputFacts, create_samples
@@ -87,7 +87,7 @@ class _MappedReader:
         self._is_selected = self._compile_condition("where", mapping.where)
         self._is_valid = self._compile_condition("valid", mapping.valid)
         self._get_detector = self._compile_text("detector", mapping.detector, mapping.id_separator)
-        self._get_lane = self._compile_text("lane", mapping.lane)
+        self._get_lane = self._compile_text("lane", mapping.lane, NAME_SEPARATOR)
         self._get_lane_count = self._compile_text("lane_count", mapping.lane_count)
         self._get_time = self._compile_text("time", mapping.time)
         self._get_period = self._compile_text("period", mapping.period)
@@ -159,7 +159,7 @@ class _MappedReader:
         is_valid = self._is_valid(record)
         for index in range(self._width):
             values = (x[index % len(x)] if x and is_valid else math.nan for x in columns)
-            self._add_row(replace(row, lane=f"{lane}\0{index}", values=tuple(values)))
+            self._add_row(replace(row, lane=f"{lane}{NAME_SEPARATOR}{index}", values=tuple(values)))
 
     def _read_time(self, record: Any, row: _Row) -> None:
         period, time = self._get_period(record), self._get_time(record)
@@ -275,7 +275,8 @@ def _create_sample_set(mapping: FeedMapping, context: ReadContext) -> SampleSet:
     )
     sample_set = SampleSet(replace(context, description=description), facts)
     if mapping.lane or mapping.count_value_lanes() > 1:
-        sample_set.lanes = Lanes(context.detectors, mapping.absent_lanes == "zero")
+        field_count, is_absent_zero = len(list_texts(mapping.lane)), mapping.absent_lanes == "zero"
+        sample_set.lanes = Lanes(context.detectors, field_count, context.lane_times, is_absent_zero)
     return sample_set
 
 

@@ -2,6 +2,7 @@
 
 Until that sum, each lane is a **series** of its own, and `Samples["detector"]` is its index. So the
 rules for times, duplicates and values apply to each lane, and a rejected lane is simply absent.
+A lane's name joins the texts of its columns or expressions by NAME_SEPARATOR.
 """
 
 import numpy as np
@@ -11,16 +12,39 @@ from splitcast.errors import InputError
 from splitcast.ingest.samples.cells import Column
 from splitcast.ingest.samples.detector_index import UNKNOWN_DETECTOR, DetectorIndex
 from splitcast.ingest.samples.samples import QUANTITIES, Findings, Samples, get_keys
+from splitcast.schema.time_grid import HOUR_S
 
+NAME_SEPARATOR = "\0"
 MAX_SERIES_COUNT = 1_000_000
+MAX_LANE_AGE_S = HOUR_S  # for which a lane of an earlier input is required
 INCOMPLETE_MESSAGE = "another lane or class of this detector has no valid row with {time}"
+SINGLE_LANE_MESSAGE = (
+    "no detector has two lanes in this input, so others may be missing; send all lanes together, "
+    "state lane_count in a mapping, or name no lane if each detector has only one"
+)
+
+LaneTimes = dict[int, dict[str, int]]  # by detector and lane, the timestamp of its last record
 
 
 class Lanes:
-    """The series of one input. A reading needs every lane that its detector has in that input."""
+    """The series of one input.
 
-    def __init__(self, detectors: DetectorIndex, is_absent_zero: bool = False) -> None:
-        """With `is_absent_zero`, it needs only the lanes that have a row for its time."""
+    A reading needs every lane that has a row for its time. Unless the detector has a stated count
+    or `is_absent_zero`, it also needs the detector's other lanes in this input and in `lane_times`.
+    """
+
+    def __init__(
+        self,
+        detectors: DetectorIndex,
+        field_count: int,
+        lane_times: LaneTimes | None,
+        is_absent_zero: bool = False,
+    ) -> None:
+        """The first `field_count` parts of a lane's name are from the input.
+
+        `lane_times` is shared with the earlier and later inputs of a pulled source.
+        """
+        self._field_count, self._lane_times = field_count, {} if lane_times is None else lane_times
         self.stated_counts: dict[int, int] = {}  # by detector, if the input states them
         self._detectors, self._is_absent_zero = detectors, is_absent_zero
         self._series: dict[tuple[int, str], int] = {}
@@ -66,6 +90,9 @@ class Lanes:
         _, starts, counts = np.unique(get_keys(samples), return_index=True, return_counts=True)
         sums: Samples = samples.take(starts)
         is_complete = counts == self._count_required_lanes(sums, unchecked_keys)
+        is_unproven = np.zeros(len(sums), np.bool_)
+        if not (self._is_absent_zero or self._has_several_lanes()):
+            is_unproven = ~np.isin(sums["detector"], list(self.stated_counts))
         is_complete &= np.maximum.reduceat(samples["period_s"], starts) == np.minimum.reduceat(
             samples["period_s"], starts
         )
@@ -79,18 +106,50 @@ class Lanes:
         with np.errstate(invalid="ignore"):
             sums["speed"] = totals / np.add.reduceat(weights, starts)
         is_complete &= ~np.isnan([sums[name] for name in QUANTITIES]).all(axis=0)
-        is_rejected = ~is_complete.repeat(counts)
-        findings.add_rejections(samples, is_rejected, "incomplete", INCOMPLETE_MESSAGE)
-        return sums[is_complete], int(np.count_nonzero(is_rejected))
+        for mask, message in (
+            (~is_complete, INCOMPLETE_MESSAGE),
+            (is_complete & is_unproven, SINGLE_LANE_MESSAGE),
+        ):
+            findings.add_rejections(samples, mask.repeat(counts), "incomplete", message)
+        is_complete &= ~is_unproven
+        return sums[is_complete], int(counts[~is_complete].sum())
+
+    def _has_several_lanes(self) -> bool:
+        """Return whether each field varies within a detector, unlike in a document per lane."""
+        first_names: dict[int, list[str]] = {}
+        constant_fields = set(range(self._field_count))
+        for detector, name in self._series:
+            fields = name.split(NAME_SEPARATOR)
+            first_fields = first_names.setdefault(detector, fields)
+            constant_fields = {x for x in constant_fields if fields[x:][:1] == first_fields[x:][:1]}
+            if not constant_fields:
+                return True
+        return False
 
     def _count_required_lanes(
         self, sums: Samples, unchecked_keys: NDArray[np.int64]
     ) -> NDArray[np.int64]:
         detectors = self.list_detectors()
+        times, series = np.divmod(np.unique(unchecked_keys), 1 << 24)
+        keys, row_counts = np.unique(times << 24 | detectors[series], return_counts=True)
+        row_counts = row_counts[keys.searchsorted(get_keys(sums))]
         if self._is_absent_zero:
-            times, series = np.divmod(np.unique(unchecked_keys), 1 << 24)
-            keys, counts = np.unique(times << 24 | detectors[series], return_counts=True)
-            return np.asarray(counts[keys.searchsorted(get_keys(sums))])
-        counts = np.bincount(detectors)
+            return np.asarray(row_counts)
+        timestamps = dict(zip(sums["detector"].tolist(), sums["timestamp"].tolist(), strict=True))
+        counts = np.zeros(detectors.max() + 1, np.int64)
+        counts[list(timestamps)] = self._update_lane_times(timestamps)
         counts[list(self.stated_counts)] = list(self.stated_counts.values())
-        return np.asarray(counts[sums["detector"]])
+        return np.asarray(np.maximum(counts[sums["detector"]], row_counts))
+
+    def _update_lane_times(self, timestamps: dict[int, int]) -> list[int]:
+        """Record the lanes of each detector in `timestamps`, and return its recent lane count."""
+        for detector, timestamp in timestamps.items():
+            self._lane_times[detector] = {
+                name: last_timestamp
+                for name, last_timestamp in self._lane_times.get(detector, {}).items()
+                if abs(timestamp - last_timestamp) <= MAX_LANE_AGE_S
+            }
+        for detector, name in self._series:
+            if detector in timestamps:
+                self._lane_times[detector][name] = timestamps[detector]
+        return [len(self._lane_times[detector]) for detector in timestamps]

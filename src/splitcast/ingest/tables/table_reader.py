@@ -18,7 +18,7 @@ from splitcast.ingest.samples.cells import (
     tile_column,
 )
 from splitcast.ingest.samples.evidence import Evidence
-from splitcast.ingest.samples.lanes import Lanes
+from splitcast.ingest.samples.lanes import NAME_SEPARATOR, Lanes
 from splitcast.ingest.samples.numbers import NumberParser
 from splitcast.ingest.samples.sample_set import ReadContext, SampleSet
 from splitcast.ingest.samples.samples import LITERAL_TEXTS, REJECTED, Message, create_samples
@@ -102,7 +102,9 @@ class _TableReader:
         self._units, has_end_column = units, layout.time.end is not None
         self.sample_set = SampleSet(context, layout.facts, evidence, layout.zone, has_end_column)
         if layout.lane_columns:
-            self.sample_set.lanes = Lanes(context.detectors)
+            self.sample_set.lanes = Lanes(
+                context.detectors, len(layout.lane_columns), context.lane_times
+            )
         self._layout, self._context, self._evidence = layout, context, evidence
         self.notes = Notes(layout, context, evidence, self.sample_set)
         self._findings = self.sample_set.findings
@@ -166,8 +168,8 @@ class _TableReader:
                     self._findings.subdivision_column = label
         series = None
         if self.sample_set.lanes is not None:
-            lanes = join_columns(batch, layout.lane_columns, "{}\0{}".format).repeat_cells(width)
-            series = self.sample_set.lanes.index_series(detectors, lanes)
+            lanes = join_columns(batch, layout.lane_columns, lambda x, y: x + NAME_SEPARATOR + y)
+            series = self.sample_set.lanes.index_series(detectors, lanes.repeat_cells(width))
         if np.count_nonzero(self._is_rejected):
             is_rejected = self._is_rejected.ravel()
             is_kept = ~is_rejected | (samples["period_s"] == 0)
