@@ -1,12 +1,15 @@
 """format=datex2. SPLITCAST_DATEX_SCHEMA may name the published DATEXII_3_D2Payload.xsd."""
 
 import os
+import weakref
 
 import numpy as np
 import pytest
 from lxml import etree
 
 from splitcast.errors import InputError
+from splitcast.schema.forecast_query import Variant
+from splitcast.server.forecast_encoding import ForecastEncoder
 from tests.support.api import DETECTOR_IDS, build_forecast, encode_request
 from tests.support.dashboard import prepare_site, set_parameters
 from tests.support.readings import parse_body
@@ -54,6 +57,16 @@ def test_new_origin_moves_the_periods_of_unchanged_values(api):
     assert list_texts(request_document(api), "endOfPeriod")[0] == "2024-01-08T07:47:00Z"
     references = first.iter("{*}predefinedLocationReference")
     assert [element.get("id") for element in references][::3] == list(DETECTOR_IDS)
+
+
+def test_cache_holds_a_limited_number_of_variants(api, monkeypatch):
+    name = "splitcast.server.forecast_encoding.MAX_CACHED_DATEX_ENTRIES"
+    monkeypatch.setattr(name, 2 * len(DETECTOR_IDS))
+    encoder = ForecastEncoder(api.backend.configuration.manifest)
+    encoder.set_forecast(api.backend.get_forecast())
+    variants = [Variant((horizon,), (), "datex2") for horizon in (15, 30, 60)]
+    layouts = [weakref.ref(encoder.get_layout(variant)) for variant in variants]
+    assert sum(layout() is not None for layout in layouts) == 2
 
 
 def test_occupancy_is_a_percentage(api):

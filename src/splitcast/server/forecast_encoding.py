@@ -34,6 +34,7 @@ from splitcast.server.forecast_formats import (
 
 MIN_CACHED_VARIANTS, MAX_CACHED_VARIANTS = 4, 32
 MAX_CACHED_ENTRIES = 160_000  # of all variants together, within the two limits above
+MAX_CACHED_DATEX_ENTRIES = 40_000  # of up to 3 KB each; one variant is cached at any size
 LAYOUTS: dict[str, type[ResponseLayout]] = {
     "json": JsonLayout,
     "csv": CsvLayout,
@@ -148,10 +149,15 @@ class ForecastEncoder:
         }
 
     def _create_layout(self, variant: Variant) -> ResponseLayout:
-        fitting_count = MAX_CACHED_ENTRIES // len(self.detectors.keys)
-        if len(self._layouts) >= min(max(fitting_count, MIN_CACHED_VARIANTS), MAX_CACHED_VARIANTS):
-            # A cycle of variants would defeat any order.
-            evicted = random.choice([each for each in self._layouts if each is not DEFAULT_VARIANT])
+        detector_count = len(self.detectors.keys)
+        fitting_count = max(MAX_CACHED_ENTRIES // detector_count, MIN_CACHED_VARIANTS)
+        max_datex_count = max(MAX_CACHED_DATEX_ENTRIES // detector_count, 1)
+        candidates = [each for each in self._layouts if each.format == variant.format == "datex2"]
+        if len(candidates) < max_datex_count:
+            is_full = len(self._layouts) >= min(fitting_count, MAX_CACHED_VARIANTS)
+            candidates = [each for each in self._layouts if is_full and each is not DEFAULT_VARIANT]
+        if candidates:
+            evicted = random.choice(candidates)  # a cycle of variants would defeat any order
             del self._layouts[evicted]
             self._site_rows.pop(evicted, None)
             self._site_responses.pop(evicted, None)
