@@ -17,6 +17,7 @@ from splitcast.storage.readings.operations import (
     encode_operation,
 )
 from splitcast.storage.readings.posts import plan_pull
+from splitcast.storage.readings.pulled import FULL_SEGMENT_BYTES, find_source_position
 from splitcast.storage.readings.store import ReadingStore
 from tests.support.readings import START, create_block, create_flows, get_cells
 
@@ -43,9 +44,13 @@ def store(tmp_path):
         yield store
 
 
+@pytest.mark.parametrize("segment_bytes", [1, FULL_SEGMENT_BYTES])
 @pytest.mark.parametrize("recovery", ["restart", "restore", "salvage"])
 @pytest.mark.parametrize("seed", range(4))
-def test_store_follows_only_the_changes_of_a_source(tmp_path, seed, recovery):
+def test_store_follows_only_the_changes_of_a_source(
+    tmp_path, monkeypatch, seed, recovery, segment_bytes
+):
+    monkeypatch.setattr("splitcast.storage.readings.pulled.FULL_SEGMENT_BYTES", segment_bytes)
     generator, published, pulled, expected = random.Random(seed), {}, {}, {}
     directory = tmp_path / "0"
     store = ReadingStore(directory, 60)
@@ -96,6 +101,20 @@ def recover_store(store, directory, new_directory, recovery):
         else:
             salvage_store(directory / "readings", target, store, {})
     return target, new_directory
+
+
+def test_new_interval_rewrites_only_the_last_segment(store, monkeypatch):
+    monkeypatch.setattr("splitcast.storage.readings.pulled.FULL_SEGMENT_BYTES", 8)
+    first_minute = -START % store.chunk_span_s // 60
+    minutes = range(first_minute, first_minute + 6)
+    for minute in minutes:
+        pull_block(store, create_block([minute], flow=4))
+    assert not pull_block(store, create_block(minutes, flow=4)).added
+    assert pull_block(store, create_block(minutes, flow=5)).overwritten == 6
+    with store.open_records() as records:
+        segments = list(map(records.read_pulled_values, records.list_pulled_keys()))
+        assert [segment.count_value_bytes() for segment in segments] == [8, 8, 8]
+        assert find_source_position(records, "feed").timestamp == START + 60 * minutes[-1]
 
 
 def test_repeated_parts_do_not_replace_the_correction_of_their_sum(store):

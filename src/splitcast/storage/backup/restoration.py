@@ -139,9 +139,10 @@ class Restoration:
         store = self._store
         with self._backup.open_records() as records:
             keys = records.list_pulled_keys()
-        for index, period_s, source in keys:
+        for key in keys:
+            index, period_s, _, source = key
             with self._backup.open_records() as records:
-                saved = records.read_pulled_values(index, period_s, source)
+                saved = records.read_pulled_values(key)
             assert saved
             start = index * store.chunk_span_s
             content = ReadingParts(period_s, rename_detectors(saved, self._aliases).get_block())

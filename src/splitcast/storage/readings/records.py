@@ -14,7 +14,7 @@ prefix. Every value has a checksum.
     p CHUNK_INDEX PERIOD     parts of intervals, in format 2 only
     q REQUEST_NUMBER         a request id, to delete the oldest
     r REQUEST_ID             the result of that request
-    s CHUNK_INDEX PERIOD SOURCE   the values that a pulled source has last sent
+    s CHUNK_INDEX PERIOD START SOURCE   the values that a pulled source has last sent, from START
     u CHUNK_INDEX NAME       a revision: layers that only an undo reads
     v VERSION CHUNK_INDEX    one per chunk: the version and the checksum of its newest write
 
@@ -26,7 +26,7 @@ from collections.abc import Callable, Iterator
 from functools import cached_property
 from itertools import chain, takewhile
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import lmdb
 from msgspec import Struct, ValidationError, msgpack
@@ -135,17 +135,31 @@ class Appendix(Struct, frozen=True):
         return get_key(APPENDIX_PREFIX, self.chunk_index, last_timestamp, self.content.version)
 
 
-class PulledValues(Struct, frozen=True):
-    """The last value that `source` has sent for each cell of a chunk, stamped with source times."""
+class PulledKey(NamedTuple):
+    """A segment of a chunk. It ends at the next `start` of the same period and source."""
 
     chunk_index: int
     period_s: int  # of parts, or WHOLE_INTERVALS
+    start: int
+    source: str
+
+    def encode_key(self) -> bytes:
+        integers = self.chunk_index, self.period_s, self.start
+        return get_key(PULLED_PREFIX, *integers) + self.source.encode()
+
+
+class PulledValues(Struct, frozen=True):
+    """The last value that a source has sent for each cell of a segment, with its source time."""
+
+    chunk_index: int
+    period_s: int
+    start: int
     source: str
     content: Chunk
     stamp: int = 0  # of this record
 
     def get_key(self) -> bytes:
-        return get_key(PULLED_PREFIX, self.chunk_index, self.period_s) + self.source.encode()
+        return PulledKey(self.chunk_index, self.period_s, self.start, self.source).encode_key()
 
 
 class Records:
@@ -420,22 +434,24 @@ class Records:
         """A revision without layers is deleted."""
         self._write_record(revision.get_key(), revision if revision.layers else None)
 
-    def list_pulled_keys(self) -> list[tuple[int, int, str]]:
-        """Return the arguments of `read_pulled_values` for each record, oldest chunk first."""
+    def list_pulled_keys(self, *leading_fields: int) -> list[PulledKey]:
+        """Return the keys that begin with `leading_fields`, in ascending order."""
+        prefix = get_key(PULLED_PREFIX, *leading_fields)
+        keys = (prefix.removeprefix(PULLED_PREFIX) + key for key in self._scan_keys(prefix))
         return [
-            (
+            PulledKey(
                 decode_integer(key),
                 decode_integer(key[INTEGER_SIZE:]),
-                key[2 * INTEGER_SIZE :].decode(errors="replace"),
+                decode_integer(key[2 * INTEGER_SIZE :]),
+                key[3 * INTEGER_SIZE :].decode(errors="replace"),
             )
-            for key in self._scan_keys(PULLED_PREFIX)
+            for key in keys
         ]
 
-    def read_pulled_values(self, index: int, period_s: int, source: str) -> Chunk | None:
-        key = get_key(PULLED_PREFIX, index, period_s) + source.encode()
-        if (record := self._read_record(key, PulledValues)) is None:
+    def read_pulled_values(self, key: PulledKey) -> Chunk | None:
+        if (record := self._read_record(key.encode_key(), PulledValues)) is None:
             return None
-        self.require_consistency(record.get_key() == key)
+        self.require_consistency(record.get_key() == key.encode_key())
         return record.content
 
     def write_pulled_values(self, record: PulledValues) -> None:

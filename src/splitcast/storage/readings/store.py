@@ -286,7 +286,7 @@ class ReadingStore:
             records.require_consistency(known_count == records.count_keys(b""))
         for key in pulled_keys:
             with self.open_records() as records:
-                records.require_consistency(records.read_pulled_values(*key))
+                records.require_consistency(records.read_pulled_values(key))
         for index in indexes:
             with self.open_records() as records:
                 layers = records.read_layers(index, chunk := records.read_chunk(index))
