@@ -27,6 +27,7 @@ manifest while the registrar is down.
 ## Smaller faults
 
 - `region remove` left the site's open invitation, as after `revoke` and `invite`, so the removed operator could enroll again. `remove` and `revoke` now cancel it.
+- `region rotate-key --stolen` left all invitations open. Such a site was enrolled, but could not join, since its invitation named the old key.
 - A site restored from before a move had the digest of its old card. `site update` with the old address printed "The card is published" and sent nothing.
   A command now always sends the card. The running site does not, since that would undo a move without being asked.
 - A site restored from before a rotation was told to have its retired key added again, and asked for consent to a removed neighbor.
@@ -49,4 +50,5 @@ A wrong guess: an endorsement whose PEM text the fingerprint and the signature c
 - **TLS to the relay.** A second TLS layer adds 22 bytes to each frame and a second handshake. `FRAME_OVERHEAD` and `TLS_HANDSHAKE_COST`, on which P7 rests,
   would have to depend on the route, and the fault checks would have to be repeated in the NAT namespaces.
 - **Enrollment at 4,000 sites** takes 7.5 CPU seconds of the registrar. In a profile, 56% is the TOML encoder, 26% the excerpts and 8% the change itself.
-  All three are linear, so a constant cost needs a manifest that is stored per site.
+  All three are linear, so a constant cost needs a manifest that is stored per site. `rtoml.dumps` encodes in 0.4 s instead of 2.6 s. It was not
+  adopted: it changes the layout of a file that people edit, and the cost would still grow.

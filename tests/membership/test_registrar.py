@@ -294,3 +294,11 @@ def test_site_restored_from_before_a_move_can_publish_its_former_address():
     assert read_manifest(MANIFEST).sites["a"].host == "new.example.org"
     invoke("site update a --advertise-host 127.0.0.1")
     assert read_manifest(MANIFEST).sites["a"].host == "127.0.0.1"
+
+
+def test_replacing_a_stolen_maintainer_key_cancels_open_invitations():
+    invitation = invite_site("c")
+    invoke(f"region rotate-key {MANIFEST} --stolen")
+    with pytest.raises(DownloadError, match="used, replaced or unknown"):
+        enroll_site("c", invitation)
+    assert "c" not in read_manifest(MANIFEST).sites

@@ -75,6 +75,11 @@ def rotate_maintainer_key(manifest_path: Path, stolen: bool) -> None:
     """Replace the maintainer's key. Sites trust only the new one once they have polled."""
     key_path = get_key_path(manifest_path)
     key = generate_maintainer_key(None if stolen else read_maintainer_key(key_path))
+    if stolen and (state := read_state(manifest_path)).invitations:
+        # Each names the stolen key as the trusted one, and a thief may have added some.
+        click.echo(f"Canceled the open invitations of: {join_names(list(state.invitations), 20)}")
+        state.invitations.clear()
+        write_state(manifest_path, state)
     write_maintainer_key(key_path, key)
     click.echo(f"Fingerprint: {key.fingerprint}")
     click.echo(
