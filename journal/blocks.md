@@ -3,7 +3,7 @@
 Every post, every neighbor's embedding and every step cost as much as the whole site. At 5,000 detectors, 100 small posts a minute left 5.5% of the updates.
 Release 0.6.0 already attended within blocks, but they were one tensor, with one cache key, and each attended to all slots.
 
-**All times here are from a machine of 32 cores at a load average of 30 to 80,** on which a block costs about twice its best time. Wall times are upper bounds.
+**All times here are from a machine of 32 cores at a load average of 15 to 80,** on which a block costs about twice its best time. Wall times are upper bounds.
 
 ## The design
 
@@ -40,7 +40,7 @@ Retiring one splits its road, and changes about two. The national hub has 150 bl
 | METR-LA, `pooled`: 207 detectors, in 2 blocks before | 160 | -0.93 | -1.38 | -0.10 |
 | LUZERN, `joint`: no site is cut | 32, one round | +0.04 | +0.06 | -0.01 |
 | PEMS08, `joint` | 32, one round | +0.11 | +0.12 | +0.06 |
-PEMS04ROW| AMSTERDAM, `joint` | 32, one round | +0.32 | +0.47 | -0.28 |
+| AMSTERDAM, `joint` | 32, one round | +0.32 | +0.47 | -0.28 |
 | METR-LA, `joint` | 32, one round | +1.01 | +3.15 | +1.03 |
 | METR-LA, `joint` | 32 | +0.74 | +2.20 | +0.39 |
 | LUZERN, `pooled`, all blocks in every step | 24, one round | +0.74 | +1.00 | -0.09 |
@@ -52,7 +52,19 @@ columns of the adjacent blocks. It makes a post dirty those blocks too, and was 
 
 ## Costs
 
-FIGURES
+docs/performance.md has the figures of `benchmarks.large_site`. Its columns are from different commits of one hour: that of 2,000 detectors precedes the history's reuse of
+columns for a changed block. The hub's runs reused one region and skipped the feed's catch-up, and its starts are from other runs than its steady state. 40,000 detectors and a
+replicated hub were not run, and the hub's backup, export and `site doctor` were not timed. At 2,000 detectors those took 32, 3.4 (one day) and 3.8 s.
+
+| The hub of 20,000 detectors | Load average | Updates | Cores |
+|---|---|---|---|
+| Before the allowance for a publication's time | 50 | 18 to 26% | 0.58 to 0.76 |
+| With it | 20 to 30 | 54% | 0.80 |
+| The next batches are prepared after the step is saved and sent | 15 | 100% | 0.68 to 0.86 |
+
+The load fell between those runs, so they overstate each change's gain. Preparing batches is half of the step thread's time. The model has about 1 GB of the hub's memory.
+After a new detector and an old correction, the hub kept 13 to 18% of its updates, and a post took up to 7 s. The worker then used 1.3 cores. A guess, without a profile, is that the
+threads that screen those blocks again take the GIL from the step thread. That work could run in the builder processes.
 
 One block of 133 detectors with three quantities takes 22 ms from new readings to both forecasts: 15 for the inputs of flow and speed, 1.3 for the typical values, 3.9 with
 neighbors and 2.6 without. Its trunk runs at 50 GFLOP/s, where bare products of those shapes reach 76. So the trunk is near its roofline when warm, and the features are not.
@@ -65,7 +77,7 @@ neighbors and 2.6 without. Its trunk runs at 50 GFLOP/s, where bare products of 
 
 **A small site's update became dearer.** With cold caches, `benchmarks.model_step` took 1.9 and 2.05 ms per step before, and 2.5 after. About 0.2 ms of that is the
 [step record's](step-record.md) rounding, and the rest is the second optimizer and the selection of blocks and slots. Encoding all chunks in one compiled function came after that
-measurement. Vectorizing the end of `compute_closeness` gained nothing, since its time is that of Dijkstra's algorithm: 2.4 s of the hub's start.
+measurement, and left the ratio at 1.24. Vectorizing the end of `compute_closeness` gained nothing, since its time is that of Dijkstra's algorithm: 2.4 s of the hub's start.
 
 ## What went wrong
 

@@ -88,8 +88,7 @@ core at most. The cause is unknown; the hub's reconnecting clients are a guess. 
 | A second run finds the missed hours stored, and the detectors changed. | A kept region starts again from a copy. |
 | At the hub, `latest_reading` is current after the first probe, and a forecast may drift by one vehicle. | Each probe has its own detector, which must follow a tenth of the change. |
 
-One trap remains. The audit log does not say which detectors an update trained, because today it trains all of them. Once it trains only some,
-`BatchWindow.compute_detector_rate` overstates, and the log must name them. `test_update_trains_every_detector` guards that assumption.
+An update trains only some [blocks](blocks.md), so the audit log names them, and the rate is that of the least trained block with a live detector.
 
 ## The generator
 
