@@ -40,6 +40,7 @@ Retiring one splits its road, and changes about two. The national hub has 150 bl
 | METR-LA, `pooled`: 207 detectors, in 2 blocks before | 160 | -0.93 | -1.38 | -0.10 |
 | LUZERN, `joint`: no site is cut | 32, one round | +0.04 | +0.06 | -0.01 |
 | PEMS08, `joint` | 32, one round | +0.11 | +0.12 | +0.06 |
+| PEMS04, `joint` | 32, one round | +0.08 | +0.13 | -0.02 |
 | AMSTERDAM, `joint` | 32, one round | +0.32 | +0.47 | -0.28 |
 | METR-LA, `joint` | 32, one round | +1.01 | +3.15 | +1.03 |
 | METR-LA, `joint` | 32 | +0.74 | +2.20 | +0.39 |
@@ -54,7 +55,7 @@ columns of the adjacent blocks. It makes a post dirty those blocks too, and was 
 
 docs/performance.md has the figures of `benchmarks.large_site`. Its columns are from different commits of one hour: that of 2,000 detectors precedes the history's reuse of
 columns for a changed block. The hub's runs reused one region and skipped the feed's catch-up, and its starts are from other runs than its steady state. 40,000 detectors and a
-replicated hub were not run, and the hub's backup, export and `site doctor` were not timed. At 2,000 detectors those took 32, 3.4 (one day) and 3.8 s.
+replicated hub were not run, and the hub's backup and dashboard were not timed. Its `site doctor` took 12 s, and the export of one day 24 s. At 2,000 detectors those took 3.8 and 3.4 s, and a backup 32 s.
 
 | The hub of 20,000 detectors | Load average | Updates | Cores |
 |---|---|---|---|
