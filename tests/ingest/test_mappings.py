@@ -141,6 +141,16 @@ def test_sum_counts_each_lane_once_and_needs_all(seed, absent_lanes):
     assert get_values(parsed) == pytest.approx(expected)
 
 
+def test_period_index_dates_the_values_of_an_array():
+    document = {"id": "a", "t": TIME, "counts": [1, None, 3]}
+    fields = {"records": "counts", "detector": "_root.id", "time": "_root.t"}
+    flow = {"value": "_value", "unit": "veh/interval"}
+    parsed = parse_document(document, period_index="_index", flow=flow, **fields)
+    assert get_values(parsed) == {(START, "a", "flow"): 1, (START + 120, "a", "flow"): 3}
+    parsed = parse_document(document, period_index="absent", flow=flow, **fields)
+    assert parsed.rejection_counts == {"invalid_timestamp": 3}
+
+
 def test_stated_lane_count_rejects_a_snapshot_that_lacks_a_lane():
     rows = [{"id": key, "t": TIME, "lane": lane, "n": 2} for key, lane in ("a1", "a2", "b1")]
     parsed = parse_document(rows, lane="lane", lane_count=2)

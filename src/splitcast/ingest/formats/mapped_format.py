@@ -91,6 +91,7 @@ class _MappedReader:
         self._get_lane_count = self._compile_text("lane_count", mapping.lane_count)
         self._get_time = self._compile_text("time", mapping.time)
         self._get_period = self._compile_text("period", mapping.period)
+        self._get_period_index = self._compile_text("period_index", mapping.period_index or 0)
         self._value_readers = [self._compile_values(*item) for item in self._quantities.items()]
         self._get_index = lru_cache(BATCH_ROW_COUNT)(context.detectors.get_index)
         convert = partial(convert_time, mapping=mapping, parser=self.sample_set.time_parser)
@@ -170,7 +171,8 @@ class _MappedReader:
         try:
             if not time:
                 raise ValueError("the mapping's time selects nothing")
-            row.period_s, row.time = period_s, self._convert_time(time, period_s)
+            index = _parse_count(self._get_period_index(record), "period_index", minimum=0)
+            row.period_s, row.time = period_s, self._convert_time(time, period_s, index)
         except (ValueError, OverflowError) as error:
             row.error, row.cause = f"timestamp {quote_text(time)}: {error}", "invalid_timestamp"
 
@@ -280,10 +282,12 @@ def _create_sample_set(mapping: FeedMapping, context: ReadContext) -> SampleSet:
     return sample_set
 
 
-def _parse_count(text: str, key: str) -> int:
+def _parse_count(text: str, key: str, minimum: int = 1) -> int:
     try:
-        if (number := float(text)) >= 1 and number.is_integer():
+        if (number := float(text)) >= minimum and number.is_integer():
             return int(min(number, 1 << 20))
     except ValueError:
         pass
-    raise ValueError(f"the mapping's {key} is {quote_text(text)}; expected a positive whole number")
+    raise ValueError(
+        f"the mapping's {key} is {quote_text(text)}; expected a whole number from {minimum}"
+    )

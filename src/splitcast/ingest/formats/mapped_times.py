@@ -12,8 +12,10 @@ ABBREVIATION_PATTERN = re.compile(r"\b[A-Z]{3,5}\b")
 EXCESS_DIGITS_PATTERN = re.compile(r"(?<=\.\d{6})\d+")  # %f reads at most microseconds
 
 
-def convert_time(text: str, period_s: int, mapping: FeedMapping, parser: TimeParser) -> str:
-    """Apply time_format, and move an unaligned time to the start of its period.
+def convert_time(
+    text: str, period_s: int, period_index: int, mapping: FeedMapping, parser: TimeParser
+) -> str:
+    """Apply time_format and period_index, and move an unaligned time to the start of its period.
 
     Raise ValueError or OverflowError if that is impossible.
     """
@@ -22,12 +24,15 @@ def convert_time(text: str, period_s: int, mapping: FeedMapping, parser: TimePar
         if mapping.midnight == "end" and moment.time() == datetime.min.time():
             moment += timedelta(days=1)
         text = moment.isoformat(timespec="seconds")
-    if mapping.time_position in ("start", "end"):
+    is_aligned = mapping.time_position in ("start", "end")
+    if is_aligned and not mapping.period_index:
         return text
     first, second, _ = parser.parse_text(text)
     if first != second:
         raise ValueError(parser.describe_transition(first < second))
-    return f"{(first // period_s - (mapping.time_position == 'after')) * period_s:010}"
+    if not is_aligned:
+        first = (first // period_s - (mapping.time_position == "after")) * period_s
+    return f"{first + period_index * period_s:010}"
 
 
 def _parse_formatted_time(text: str, formats: tuple[str, ...], zone: tzinfo) -> datetime:

@@ -49,6 +49,7 @@ class FeedMapping(
     detector: Texts
     id_separator: str = "/"
     time: Texts
+    period_index: Text | None = None  # the number of periods to add to `time`
     time_format: Texts | None = None
     time_zone: str | None = None
     time_position: Literal["start", "end", "within", "after"]
