@@ -60,6 +60,8 @@ REGION_COMMANDS = {
     "disconnect": "membership:disconnect_sites",
     "unlink": "membership:remove_link",
     "suggest-links": "membership:print_link_suggestions",
+    "list-detectors": "topology:print_detector_list",
+    "propose-links": "topology:print_link_proposals",
     "health": "health:print_health",
     "create": "region:create_region",
     "generate-history": "region:generate_history",
