@@ -132,6 +132,8 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [Membership without a trusted party](membership.md)
 - [Signed revisions, the registrar and the relay](signed-membership.md)
 - [Review of signed membership](bugs/membership-review.md)
+- [Review of pulled sources and publishing](bugs/feeds-review.md)
+- [Deriving detectors and links](derived-topology.md)
 - [Learning that a manifest is outdated](manifest-revisions.md)
 - [Suggested links, and the health of a region](link-suggestions.md)
 - [Creating 400 sites in under a minute](region-creation.md)

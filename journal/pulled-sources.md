@@ -49,8 +49,7 @@ that had been deleted stayed deleted, at the single site also after a restore.
 
 ## Limits
 
-- The record doubles the disk space of pulled readings, and each write replaces the whole record of its chunk: up to 7.7 MB at 20,000 detectors. That suits one poll a minute. A site of that size with
-  many MQTT batches a minute needs the record split by detector.
+- The record doubles the disk space of pulled readings, and each write replaces one [segment](bugs/feeds-review.md#the-record-of-pulled-values) of it.
 - The source time of a URL or a message is the trainer's clock. After a failover to a clock that is behind by t seconds, a revision of a value under t seconds old waits for the next changed document.
 - If the acknowledgments of two stored MQTT messages are lost, and the second revised the first, their repetition counts as two revisions.
 - While the readings cannot be stored, the source does not poll. A feed without history loses that time.

@@ -56,3 +56,13 @@ def test_lane_column_is_refused_on_several_pages(site):
     with run_feed_server(answer_request) as feed:
         site.start_source(url=feed.url, lane_column="lane")
         assert (list_codes(site.run_poll()), site.get_flows()) == (["source_malformed"], {})
+
+
+@mark_known_issue("FD1: nothing shows that the first document lacks a lane")
+def test_first_document_with_two_of_four_lanes_is_not_stored(site):
+    replies = iter([format_lanes([0, 1]), format_lanes([2, 3])])
+    with run_feed_server(lambda _: format_reply(next(replies))) as feed:
+        site.start_source(create_mapping(lane="lane"), url=feed.url)
+        for _ in range(2):
+            site.run_poll()
+    assert site.get_flows() in ({}, {(0, "a"): 15})
