@@ -58,7 +58,7 @@ def test_lane_column_is_refused_on_several_pages(site):
         assert (list_codes(site.run_poll()), site.get_flows()) == (["source_malformed"], {})
 
 
-@mark_known_issue("FD1: nothing shows that the first document lacks a lane")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FD1: the first document looks whole")
 def test_first_document_with_two_of_four_lanes_is_not_stored(site):
     replies = iter([format_lanes([0, 1]), format_lanes([2, 3])])
     with run_feed_server(lambda _: format_reply(next(replies))) as feed:
