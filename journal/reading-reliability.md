@@ -1,6 +1,6 @@
 # A learned reliability of readings
 
-State: experiment. Nothing here is in `src/`. The scripts are in
+State: built, as `history/screening/reliability/`. [The shipped design](#the-shipped-design) is at the end. The sections before it are the experiment, whose scripts are in
 [experiments/faulty_detectors](experiments/faulty_detectors/) and run on commit d32a44a2, before the packages moved.
 
 ## Problem
@@ -124,3 +124,48 @@ discount by the one after them. State the clean target for flows on consistent l
 The LSTM's state has to be saved per day, as screening's is, so that a correction can be screened again.
 
 Not measured: `benchmarks.dirty_feed`, the onset AP, LUZERN, other intervals, sites with under 14 days of readings, an interval that covers both outcomes, and which screening rules could be deleted.
+
+## The shipped design
+[docs/accuracy.md](../docs/accuracy.md#dead-and-wrong-detectors) has the result. It is from the cheap protocol above, as
+[experiments/shipped_reliability](experiments/shipped_reliability/) runs it on today's code. Constants were chosen on the middle span.
+
+| Question | Options | Choice |
+|---|---|---|
+| Where | Before screening, as in the experiment; in the model's inputs; a rule of the screener | A rule. It inherits checkpoints, the screening file, spans and annotations, and the control gets it. It judges only what the other rules accept. |
+| Network | An LSTM of 26,000 weights; minimal gated units of 10,000 | The latter. Its gates do not read the state, so a first screening multiplies matrices in bulk, and not 8,000 times in sequence. |
+| Profile and peers | 5-minute medians and correlations of the readings; the screener's hourly summaries | The summaries, which are saved already and outlast the window. The swap feature compares only the largest opposite jumps, so it is linear. |
+| Weight or mask | Moving a reading toward an estimate; a mask | A mask. A weight needs a second value per reading, and sends imputed values to neighbors. It was worth up to 2 points on `distorted` above. |
+| Training | JAX on a GPU; the project's own differentiation on CPUs | The latter. No GPU could be had, and JAX ran 120,000 cells per CPU second. The weights are 7,000 of 16,000 steps at a rate of 0.006, then 3,000 with `--initial` at 0.0025. The loss was still falling. |
+
+### The prior, on the middle span
+Cells are clean / `corrupt`, with a first network that had 110 million cells of training.
+
+| Odds are scaled by | PEMS08 | METR-LA |
+|---|---|---|
+| Nothing | 3.21 / 15.8 | 0.00 / 8.8 |
+| (share / 5%) ** 2, as in the experiment | 1.33 / 15.9 | 0.00 / 12.3 |
+| (share / 2%) ** 6 | 0.10 / 15.9 | 0.00 / 10.4 |
+| Shipped: (the other detectors' share / 1.5%) ** 8, and the final weights | 0.02 / 16.2 | 0.04 / 5.6 |
+
+The rules mask most doubled speeds before the network sees them, so `corrupt` gives a speed site a share of only 2%. Clean PEMS08 has 0.3 to 0.7%.
+This is close to the gate that the experiment rejected, at a lower share: **a fleet with under about 1% of doubted readings gets flags and intervals, and hardly any masks.**
+I accepted that, because the clean cost outranks the gain. Without its own share, one changed detector cannot make its site look faulty.
+
+### Where the remaining error is
+PEMS08, `corrupt`, middle span, an intermediate network, 16 points in all: 4.5 at failed zeros that are served as closures, 3.6 at swaps, 1.4 at the other kinds,
+and 6 at detectors without an injected fault, where real faults are masked although the labels have them.
+The experiment did better on `corrupt` because it masked zeros before the rule for closures saw them, and so also masked 10% of the real closures on PEMS08.
+
+### What failed
+- The network masked the head of a sharp queue at a flow site, and doubted repeated values at low counts. Both are now exempt by rule.
+- A flag after one bin gave false flags on a holiday morning. It now takes half an hour and 3 bins, unless the reading is masked.
+- The first screening of a block takes about 3 times as long, 5 times my estimate. A live minute takes 0.1 to 0.5 ms more (`python -m benchmarks.reliability_cost`, on a busy machine).
+  The network is a third of that cost, and the medians over the peers and the site a fifth.
+- GS5, FS7 and FU6 remain. The profile follows a wrong level after about as many days as it had before; FS7 affects a whole site; FU6 is in the rule for closures.
+  For GS5, keep the days of an open episode out of the profile and the envelope.
+- No rule is deleted. The network never sees what they mask, so it was not shown to beat one.
+
+### Next
+1. Train 10 times as long, and with a width of 48. From the first network to the final one, METR-LA's `corrupt` fell from 8.8 to 5.6. Several tests of tests/history depend on the weights.
+2. Tell failed zeros from a closure by the neighbors' slots up and down the road. `benchmarks.dirty_feed` would first have to reduce their traffic in its closures.
+3. Run `evaluate` with `joint,local` on all cases, data sets and seeds, and replace the protocol's figures in the manual.

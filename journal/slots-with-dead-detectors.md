@@ -105,3 +105,23 @@ On PEMS04, all of the middle span's gain is from `dead=1`. The trunk and the fro
 4. Do not ship `substitute` or `regroup`, and never replay a row under a second partition.
 
 Before shipping, attack the expectations and the gradients, and add the nonlinear attack. The interval's coverage on dead detectors, new members and sites of under 40 detectors are unmeasured.
+
+## What was built
+**Fine-tuning with dead detectors.** Both shipped networks had 4,000 further updates of 24 batches, in which 40% of the sites have up to half of their detectors hidden.
+On the middle span, without updates at the site, `faulty` fell by 1.9 (dead: 4.2), 1.3 (2.8), 0.15 (0.4) and 0.13 (0.4)% on METR-LA, AMSTERDAM, PEMS04 and PEMS08.
+Those weights failed the test that a neighbor's queue raises the congestion probability (0.35; 0.47 before; the limit is 0.4). Their mean with the earlier weights has 0.52,
+and keeps about two thirds of the gain on the last span, so that is shipped. [docs/accuracy.md](../docs/accuracy.md#dead-and-wrong-detectors) has its figures.
+
+**Hiding detectors at the site is not shipped.** After the fine-tuning it gained nothing: METR-LA's `faulty` was 3.1738 without and 3.1736 with it, after 3,000 updates.
+[The patch](experiments/shipped_reliability/partial_outages.patch) turns half of the simulated outages into partial ones, whose rows send no learned channel.
+
+**`splitcast leakage` has three cases with changing members:** `35% dead in turns`, `10% late` and `35% backfilled`. In the last two, the attack with the known encoder gets the live and the
+replayed version of each row, and knows which detectors were late.
+
+## Not built: slots that stay live
+The slots and their rules are those of 0.6.0. The cheapest safe design that I see is `merge`, which changes no layout, wire format or clean message:
+1. Pair the groups in `model/edge_layout.py`, so that both of a pair are in one encoder chunk.
+2. Give each hour a set of live detectors. Decide it in a step of the hour before, and save it beside `GroupLedger.state`. It never changes afterwards, not even after a backfill.
+3. In `DisclosureRules.compute_pooling`, a pair with a dead member sends the mean of its live ones in both slots. A slot is zero unless **all** of its set have the newest bins,
+   so a late reading gives no second version. That also removes today's leakage from late readings.
+4. Ship it only if the three new cases leak no more than now. Then try 4 trained slots, which need the same sets, `SLOT_COUNT = 4`, the pooling weights on the wire, and a new pretraining.
