@@ -116,7 +116,8 @@ and keeps about two thirds of the gain on the last span, so that is shipped. [do
 [The patch](experiments/shipped_reliability/partial_outages.patch) turns half of the simulated outages into partial ones, whose rows send no learned channel.
 
 **`splitcast leakage` has three cases with changing members:** `35% dead in turns`, `10% late` and `35% backfilled`. In the last two, the attack with the known encoder gets the live and the
-replayed version of each row, and knows which detectors were late.
+replayed version of each row, and knows which detectors were late. Adding the differences to the one large regression made the attack weaker (MAE 23.5 instead of 22.4),
+so each detector fits only its own 4 columns to the remaining error.
 
 ## Not built: slots that stay live
 The slots and their rules are those of 0.6.0. The cheapest safe design that I see is `merge`, which changes no layout, wire format or clean message:

@@ -47,6 +47,6 @@ def test_observer_gets_the_difference_of_a_group_without_and_with_a_late_member(
     site = BacktestSite(extract_site_manifests(manifest)["a"], "a", Feed(dataset).history, options)
     versions = compute_versions(site, dataset, case)
     is_late = case.draw_delays(dataset)[:, 0] > 0
-    added = versions[is_late, -12:]  # 4 columns per detector
+    added = versions.late_columns[is_late, 0, :2]
     changes = np.diff(dataset.target_values[:, :1], axis=0, prepend=0)[is_late]
     assert (find_max_correlation(added, changes) > 0.5) == is_exposed

@@ -69,7 +69,7 @@ def train_sites(sites, update_count):
 
 
 def forecast_region(backtest, dataset, rows, update_count=0, is_local=False):
-    """Return [origin, detector, horizon, (value, lower, upper, congestion)] from the inputs `dataset`.
+    """Return [origin, detector, horizon, (value, lower, upper, congestion)] from `dataset`.
 
     The sites make update_count updates on the rows before the first origin, and none afterwards.
     """

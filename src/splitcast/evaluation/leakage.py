@@ -13,7 +13,7 @@ from splitcast.evaluation.cases import Backtest
 from splitcast.evaluation.dataset import Dataset, check_site_readings, restrict_manifest
 from splitcast.evaluation.inversion import invert_encoder
 from splitcast.evaluation.leakage_cases import CASES, build_case, choose_edge
-from splitcast.evaluation.leakage_observer import Observations, observe_neighbor
+from splitcast.evaluation.leakage_observer import Observations, Versions, observe_neighbor
 from splitcast.evaluation.metrics import Float64s
 from splitcast.evaluation.parallel import Frames, Job, ProgressCallback, run_jobs
 from splitcast.evaluation.reconstruction import (
@@ -129,6 +129,8 @@ def _attack_site(
     sources["both"] = np.hstack([sources["embeddings"], sources["gradients"]])
     own = _build_own_columns(observer.target_values[rows].astype(float), day_rows)
     assert observations.sent_live is not None
+    replayed, late_columns = observations.sent_live
+    versions = Versions(replayed, late_columns[:, is_scored])
     return {
         "scored_detectors": readings.shape[1],
         "mean_reading": float(np.nanmean(readings)),
@@ -148,12 +150,12 @@ def _attack_site(
             name: _attack_with_known_day(own, received, readings, day_rows)
             for name, received in sources.items()
         },
-        "known_encoder": _attack_with_encoder(dataset, observer, observations.sent_live, gradients),
+        "known_encoder": _attack_with_encoder(dataset, observer, versions, gradients),
     }
 
 
 def _attack_with_encoder(
-    dataset: Dataset, observer: Dataset, embeddings: Float64s, gradients: Float64s
+    dataset: Dataset, observer: Dataset, versions: Versions, gradients: Float64s
 ) -> dict[str, dict[str, float]]:
     """Grant the observer the encoder, and all readings before the attacked days to run it on."""
     day_rows = DAY_S // dataset.parameters.interval_s
@@ -162,16 +164,25 @@ def _attack_with_encoder(
     profile = _compute_known_profile(dataset, known_count)
     deviations = observer.target_values - _compute_known_profile(observer, known_count)
     sources = {"unaided": _build_own_columns(deviations, day_rows)}
-    sources["embeddings"] = np.hstack([sources["unaided"], _stack_lags(embeddings, EMBEDDING_LAGS)])
+    embeddings = _stack_lags(versions.replayed, EMBEDDING_LAGS)
+    sources["embeddings"] = np.hstack([sources["unaided"], embeddings])
     sources["both"] = np.hstack([sources["embeddings"], gradients])
-    scores = {
-        name: _score_estimates(
-            invert_encoder(columns, readings, profile, known_count), readings[known_count:]
-        )
-        for name, columns in sources.items()
-    }
+    scores, unknown = {}, readings[known_count:]
+    for name, columns in sources.items():
+        estimates = invert_encoder(columns, readings, profile, known_count)
+        if name != "unaided":
+            estimates += _fit_residuals(versions.late_columns[known_count:], unknown - estimates)
+        scores[name] = _score_estimates(estimates, unknown)
     scores["both"] = min(scores["both"], scores["embeddings"], key=lambda score: score["mae"])
     return scores
+
+
+def _fit_residuals(columns: Float64s, residuals: Float64s) -> Float64s:
+    """Grant each detector the coefficients of its columns [row, detector, column] that fit best."""
+    by_detector = columns.swapaxes(0, 1)
+    coefficients = np.linalg.pinv(by_detector) @ np.nan_to_num(residuals).T[:, :, None]
+    fitted: Float64s = (by_detector @ coefficients)[:, :, 0].T
+    return fitted
 
 
 def _compute_known_profile(dataset: Dataset, known_count: int) -> Float64s:

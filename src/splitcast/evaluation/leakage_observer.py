@@ -32,6 +32,15 @@ from splitcast.schema.readings import ReadingBlock
 BATCH_OFFSETS = {MessageKind.TRAINING_EMBEDDING: PIPELINE_DEPTH, MessageKind.GRADIENT: 0}
 
 
+class Versions(NamedTuple):
+    """A neighbor gets each row once live, and again for training."""
+
+    replayed: Float64s  # [row, value] with all readings that ever arrive
+    # [row, detector, column] The values that differ most if the detector was late: their difference
+    # and their live version. Zero in its other rows, which the observer is granted to know.
+    late_columns: Float64s
+
+
 class Observations(NamedTuple):
     """Each array is [row, value], for the sample whose newest input is that row.
 
@@ -39,7 +48,7 @@ class Observations(NamedTuple):
     """
 
     received: dict[MessageKind, Float64s]  # the mean payloads of the training messages
-    sent_live: Float64s | None  # each version of the site's own embeddings, if it is scored
+    sent_live: Versions | None  # the site's own embeddings, if it is scored
 
 
 def observe_neighbor(
@@ -81,23 +90,18 @@ def observe_neighbor(
     )
 
 
-def compute_versions(site: BacktestSite, dataset: Dataset, case: LeakageCase) -> Float64s:
-    """Return each row's embedding as it is sent for training, and what its live version adds.
-
-    The difference of the two describes the detectors that were late. The observer is granted which
-    those were, so each detector has its own columns, which are zero in the other rows.
-    """
+def compute_versions(site: BacktestSite, dataset: Dataset, case: LeakageCase) -> Versions:
     replayed = _compute_embeddings(site, dataset, np.zeros(dataset.target_values.shape))
-    if (delays := case.draw_delays(dataset)) is None:
-        return replayed
-    live = _compute_embeddings(site, dataset, delays)
-    differences, columns = (replayed - live) * (live != 0), [replayed]
-    for is_late in (delays > 0).T:
-        scores = (is_late - is_late.mean()) @ np.abs(differences)
-        selected = np.argsort(-scores)[:LIVE_CHANNEL_COUNT]
-        is_used = is_late[:, None] & (live[:, selected] != 0)
-        columns += [differences[:, selected] * is_used, live[:, selected] * is_used]
-    return np.hstack(columns)
+    late_columns = np.zeros((*dataset.target_values.shape, 2 * LIVE_CHANNEL_COUNT))
+    if (delays := case.draw_delays(dataset)) is not None:
+        live = _compute_embeddings(site, dataset, delays)
+        differences = (replayed - live) * (live != 0)
+        for column, is_late in enumerate((delays > 0).T):
+            scores = (is_late - is_late.mean()) @ np.abs(differences)
+            selected = np.argsort(-scores)[:LIVE_CHANNEL_COUNT]
+            values = np.hstack([differences[:, selected], live[:, selected]])
+            late_columns[:, column] = values * is_late[:, None]
+    return Versions(replayed, late_columns)
 
 
 def _compute_embeddings(site: BacktestSite, dataset: Dataset, delays: Floats) -> Float64s:
