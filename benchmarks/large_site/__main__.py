@@ -125,7 +125,7 @@ def measure_site(
             region, hub, first_start_s = wait_for_forecasts(cluster, directory, layout, log_path)
             figures = {"first_start_s": first_start_s}
             streams = plan_streams(
-                layout, manifest, region, ends, options["posts"], {*probe_ids}, options["scattered"]
+                layout, manifest, region, ends, options["posts"], {*probe_ids}, options["by_road"]
             )
             operator = Operator(log_path.parent, layout, manifest, region, cpus)
             with run_feed(streams, "") as feed, ThreadPoolExecutor(1) as executor:
@@ -160,7 +160,7 @@ def measure_site(
 @click.option("--detectors", "sizes", default="200,2000,20000,40000", help="Comma-separated sizes.")
 @click.option("--neighbors", "neighbor_count", default=6, help="Each has 10 detectors.")
 @click.option("--posts", default=national.HUB_POST_COUNT, help="Posts per minute.")
-@click.option("--scattered", is_flag=True, help="Give each post detectors of all roads.")
+@click.option("--road-posts", "by_road", is_flag=True, help="Give each post one road segment.")
 @click.option("--site-cpus", type=parse_cpu_list, default="0-3", metavar="LIST")
 @click.option("--base-port", default=20000, help="First port of a new region.")
 @click.option("--keep", "directory", type=Path, help="Keep the regions here, for later runs.")

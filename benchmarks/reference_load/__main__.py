@@ -36,7 +36,11 @@ from splitcast.cli.cluster import parse_cpu_list
 from verification.load_generator.runner import Workload, build_generator
 
 NATIONAL_DURATION_S = 120.0
-NATIONAL_OPTIONS = {"size": "--size", "hub_post_count": "--hub-posts"}
+NATIONAL_OPTIONS = {
+    "size": "--size",
+    "hub_post_count": "--hub-posts",
+    "has_road_posts": "--road-posts",
+}
 
 
 def is_default(name: str) -> bool:
@@ -77,6 +81,12 @@ def apply_national_defaults(workload: Workload, scale: float) -> Workload:
     default=national.HUB_POST_COUNT,
     help="With --national: the posts per minute that the hub's feed comes in.",
 )
+@click.option(
+    "--road-posts",
+    "has_road_posts",
+    is_flag=True,
+    help="With --national: give each post of the hub one road segment, which is easier.",
+)
 @click.option("--region", "directory", type=Path, help="Region to reuse, or to create and keep.")
 @click.option("--base-port", default=20000, help="First port of a new region.")
 @click.option("--https", is_flag=True, help="Serve the API of a new region over HTTPS.")
@@ -110,6 +120,7 @@ def main(
     is_national,
     size,
     hub_post_count,
+    has_road_posts,
     directory,
     base_port,
     https,
@@ -155,7 +166,14 @@ def main(
             )
             figures["creation_s"] = time.monotonic() - start
             scenario = NationalScenario(
-                directory, layout, manifest, history_ends, workload, hub_post_count, site_cpus
+                directory,
+                layout,
+                manifest,
+                history_ends,
+                workload,
+                hub_post_count,
+                has_road_posts,
+                site_cpus,
             )
         elif not (directory / "region.toml").exists():
             options = ["--sites", site_count, "--base-port", base_port, "--seed", workload.seed]

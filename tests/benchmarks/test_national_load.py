@@ -70,15 +70,20 @@ def test_only_large_sites_have_three_quantities_and_dead_detectors_are_silent():
         assert len(block.values) == (3 if site_id in layout.large_site_ids else 1)
 
 
-def test_hub_feed_comes_in_100_posts_that_hold_each_live_detector_once():
+@pytest.mark.parametrize("follows_roads", [False, True])
+def test_hub_feed_comes_in_100_posts_that_hold_each_live_detector_once(follows_roads):
     layout = generate_layout(**SMALL_OPTIONS)
     manifest = build_manifest(layout.topology, PARAMETERS)
     region = Region([Site(layout.hub_id, "", "", "", [], [], "", None)], 0, 0.5, 60)
-    streams = feed.plan_streams(layout, manifest, region, {layout.hub_id: 0}, 100, ())
+    streams = feed.plan_streams(
+        layout, manifest, region, {layout.hub_id: 0}, 100, (), follows_roads
+    )
 
     detectors = manifest.sites[layout.hub_id].detectors
     posted_ids = [detectors[column] for stream in streams for column in stream.columns]
-    assert sorted(posted_ids) == layout.list_live_detectors(layout.hub_id)
+    live_ids = layout.list_live_detectors(layout.hub_id)
+    assert sorted(posted_ids) == live_ids
+    assert (posted_ids == live_ids) != follows_roads
     assert [stream.delay_s for stream in streams] == pytest.approx(60 + 0.6 * np.arange(100))
 
 

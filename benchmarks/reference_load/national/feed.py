@@ -111,19 +111,19 @@ def plan_streams(
     starts: dict[str, int],
     hub_post_count: int,
     omitted_detectors: Container[str],
-    is_scattered: bool = False,
+    follows_roads: bool = False,
 ) -> list[Stream]:
     """The hub's streams have equal numbers of detectors, and are spread evenly over the minute.
 
-    Each has a stretch of road, like a roadside concentrator. With is_scattered, it has consecutive
-    ids instead, which the synthetic topology deals among all roads of the site.
+    Each has consecutive ids, which the synthetic topology distributes among all roads of the site.
+    With follows_roads, it has one road segment instead, and so changes only one or two blocks.
     """
     streams = []
     for site in region.sites:
         source = SiteSource(NationalTraffic(layout, manifest, site.site_id))
         detectors = manifest.sites[site.site_id].detectors
         indexes = {key: column for column, key in enumerate(detectors)}
-        is_ordered = site.site_id == layout.hub_id and not is_scattered
+        is_ordered = site.site_id == layout.hub_id and follows_roads
         columns = [
             indexes[key]
             for key in (order_detectors(detectors, manifest.links) if is_ordered else detectors)

@@ -73,6 +73,7 @@ class NationalScenario(Scenario):
         history_ends: dict[str, int],
         workload: Workload,
         hub_post_count: int,
+        has_road_posts: bool,
         site_cpus: list[int],
     ) -> None:
         self._directory, self._layout, self._manifest = directory, layout, manifest
@@ -82,6 +83,7 @@ class NationalScenario(Scenario):
         self._minutes = range(max(1, round(workload.duration_s / 60)))
         self._changes = plan_detector_changes(layout, len(self._minutes))
         self._probes = self._plan_probes()
+        self._has_road_posts = has_road_posts
         self._corrections: list[Post] = []
         self._notes: list[str] = []
         self._final_blocks: dict[str, dict[str, list[str]]] = {}  # by site id and block id
@@ -129,6 +131,7 @@ class NationalScenario(Scenario):
             self._history_ends,
             self._hub_post_count,
             {probe.detector_id for probe in self._probes},
+            self._has_road_posts,
         )
         with run_feed(streams, self._layout.city_ids[0]) as self._feed:
             yield
