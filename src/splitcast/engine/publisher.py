@@ -111,7 +111,14 @@ class ForecastPublisher:
         self.snapshot: Snapshot | None = None
 
     def get_forecast(self, monotonic: float, wall: float) -> Forecast | None:
-        """Return the forecast that is valid now, or None before the first saved step."""
+        publication = self.refresh_publication(monotonic, wall)
+        return publication.forecast if publication else None
+
+    def refresh_publication(self, monotonic: float, wall: float) -> PreparedForecast | None:
+        """Return the publication that is valid now, or None before the first saved step.
+
+        Any later call may replace it, so take its expiry and its fallback from the result (P4).
+        """
         publication = self._publication
         if publication is None:
             return None
@@ -127,7 +134,7 @@ class ForecastPublisher:
         if is_outdated or snapshot is not publication.snapshot or publication.history_version < 0:
             publication = self._build_publication(snapshot, Instant(monotonic, wall))
             self._publication = publication
-        return publication.forecast
+        return publication
 
     def get_origin(self, wall: float) -> int:
         interval_s = self._parameters.interval_s
@@ -216,15 +223,11 @@ class ForecastPublisher:
             ]
             self.publish(self._build_publication(snapshot._replace(live_messages=messages), now))
 
-    def get_inputs(self) -> ModelInputs:
-        """While these stay equal, forecasts and their fallbacks differ only in their tags."""
-        assert self._publication is not None
-        return self._publication.inputs
-
-    def get_expiry_time(self) -> float:
-        """Return the monotonic time at which an input of the current forecast becomes stale."""
-        assert self._publication is not None
-        return self._publication.expiry_region_time - self._clock.offset
+    def get_expiry_time(self, publication: PreparedForecast | None = None) -> float:
+        """Return the monotonic time at which `publication`, by default the current one, expires."""
+        publication = publication or self._publication
+        assert publication is not None
+        return publication.expiry_region_time - self._clock.offset
 
     def get_renewal_time(self) -> float:
         """Return the monotonic time from which `get_renewal_deadline` rejects an input.

@@ -5,12 +5,11 @@ from collections.abc import Callable
 
 from msgspec import msgpack
 
-from splitcast.engine.publisher import ModelInputs
+from splitcast.engine.publisher import ModelInputs, PreparedForecast
 from splitcast.ipc.forecast_content import Parts
 from splitcast.ipc.publication import Publication, PublicationEncoder, encode_counters
 from splitcast.ipc.shared_publication import PublicationWriter
 from splitcast.ipc.shared_record import SharedRecord
-from splitcast.schema.forecast import Forecast
 from splitcast.schema.status import SiteStatus
 from splitcast.system.clocks import read_monotonic
 from splitcast.transport.network import PeerNetwork
@@ -45,26 +44,29 @@ class RecordPublisher:
     def publish_state(self) -> Publication:
         runtime, now = self._runtime, read_monotonic()
         network, publisher = runtime.network, runtime.engine.serving_publisher
-        forecast = publisher.get_forecast(now, time.time()) if network else None
-        if network and forecast:
-            publication = self._build_publication(forecast, network, now)
+        prepared = publisher.refresh_publication(now, time.time()) if network else None
+        if network and prepared:
+            publication = self._build_publication(prepared, network, now)
         else:
             status = self._encode_status(now if network else runtime.engine, now)
             publication = Publication(status=status, publication_time=now)
         self.refresh_time = now + MAX_PUBLICATION_PERIOD_S
         self._writer.advance_publication(publication)
-        if forecast:  # a step can be longer than an interval, so each publication is a candidate
-            runtime.detector_flags = forecast.detector_flags
-            runtime.record_forecast(lambda: forecast, publisher.get_fallback_forecast)
+        if prepared:  # a step can be longer than an interval, so each publication is a candidate
+            runtime.detector_flags = prepared.forecast.detector_flags
+            runtime.record_forecast(
+                lambda: prepared.forecast, lambda: publisher.get_fallback_forecast(prepared)
+            )
         return publication
 
     def _build_publication(
-        self, forecast: Forecast, network: PeerNetwork, now: float
+        self, prepared: PreparedForecast, network: PeerNetwork, now: float
     ) -> Publication:
-        engine = self._runtime.engine
+        """Building the status may replace the publisher's forecast, so `prepared` gives all."""
+        engine, forecast = self._runtime.engine, prepared.forecast
         publisher, neighbors = engine.serving_publisher, engine.neighbors
-        if (inputs := publisher.get_inputs()) != self._inputs:
-            fallback, self._inputs = publisher.get_fallback_forecast(), inputs
+        if prepared.inputs != self._inputs:  # otherwise only the tags have changed
+            fallback, self._inputs = publisher.get_fallback_forecast(prepared), prepared.inputs
             self._contents = self._encoder.encode_contents(fallback, forecast)
         # With the strict fallback, a neighbor's freshness need not change the forecast.
         messages = publisher.snapshot.live_messages if publisher.snapshot else []
@@ -86,7 +88,7 @@ class RecordPublisher:
             encode_counters(engine.checkpoint, network.bytes_sent, live_steps),
             forecast.step,
             forecast.neighbor_steps,
-            publisher.get_expiry_time(),
+            publisher.get_expiry_time(prepared),
             publication_time=now,
         )
 
