@@ -119,6 +119,16 @@ and keeps about two thirds of the gain on the last span, so that is shipped. [do
 replayed version of each row, and knows which detectors were late. Adding the differences to the one large regression made the attack weaker (MAE 23.5 instead of 22.4),
 so each detector fits only its own 4 columns to the remaining error.
 
+A short run on PEMS04 (14 days, 600 updates, one seed) gives the attacker with the known encoder these MAEs. The other two attacks differ by at most 0.01.
+
+| Case | Unaided | Weights of 0.6.0 | Fine-tuned |
+|---|---|---|---|
+| `whole site` | 23.14 | 22.40 | 22.42 |
+| `3 detectors` | 21.39 | 20.26 | 20.19 |
+| `10% late` | 23.14 | | 22.36 |
+
+A reading that is masked after its live message is a second version of that row too. That affects 10 minutes before each masked episode, and is unmeasured.
+
 ## Not built: slots that stay live
 The slots and their rules are those of 0.6.0. The cheapest safe design that I see is `merge`, which changes no layout, wire format or clean message:
 1. Pair the groups in `model/edge_layout.py`, so that both of a pair are in one encoder chunk.
