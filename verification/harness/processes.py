@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import threading
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
@@ -28,6 +29,8 @@ class SiteProcesses:
         self._network = network
         self._cpus = cpus
         self._processes: dict[str, subprocess.Popen] = {}
+        self._disk_lock = threading.Lock()
+        self._killed_names: set[str] = set()  # until their next start
         self._environment = os.environ | {"HARNESS_KEY_LOG": str(record_directory / KEY_LOG_FILE)}
         self.set_source(source)
 
@@ -48,6 +51,15 @@ class SiteProcesses:
     def get_log_path(self, site: Site) -> Path:
         return self._log_directory / f"{site.name}.log"
 
+    @contextmanager
+    def hold_disk(self, site: Site) -> Iterator[bool]:
+        """Yield False for a killed site, whose state a scenario may be unmounting or deleting.
+
+        `kill_sites` returns only after this context has ended.
+        """
+        with self._disk_lock:
+            yield site.name not in self._killed_names
+
     def start_sites(self, sites: list[Site]) -> None:
         for site in list_replicas(sites):
             command = ["taskset", "--cpu-list", self._cpus] if self._cpus else []
@@ -57,9 +69,12 @@ class SiteProcesses:
                 self._processes[site.name] = start_process(
                     *command, stdout=log, stderr=log, env=self._environment
                 )
+            self._killed_names.discard(site.name)
 
     def kill_sites(self, sites: list[Site]) -> None:
         kill_processes([self.get_process(site) for site in list_replicas(sites)])
+        with self._disk_lock:
+            self._killed_names.update(site.name for site in list_replicas(sites))
 
     def pause_sites(self, sites: list[Site]) -> AbstractContextManager[None]:
         return pause_processes([self.get_process(site).pid for site in list_replicas(sites)])

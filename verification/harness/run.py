@@ -138,7 +138,8 @@ def run_clients(deployment: Deployment, options: RunOptions) -> Iterator[Running
                 [sys.executable, "-m", dirty_feed.__name__],
                 list_replicas(region.sites),
             )
-            stack.enter_context(record_values(replicas, replicas, record))
+            hold_disk = deployment.processes.hold_disk
+            stack.enter_context(record_values(replicas, replicas, record, hold_disk=hold_disk))
         feed = start_process(*command, options.directory / "region", stderr=log)
         stack.callback(stack.enter_context(feed).kill)
         period_s = max(1.0, options.site_count / PROBE_RATE)

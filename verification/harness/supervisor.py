@@ -47,6 +47,7 @@ class SupervisedProcesses(SiteProcesses):
 
     def start_sites(self, sites: list[Site]) -> None:
         self._supervisor.send_signal(signal.SIGCONT)
+        self._killed_names.clear()
 
     def kill_sites(self, sites: list[Site]) -> None:
         self._supervisor.send_signal(signal.SIGSTOP)

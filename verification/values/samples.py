@@ -3,8 +3,8 @@
 import random
 import threading
 import time
-from collections.abc import Iterator
-from contextlib import closing, contextmanager, suppress
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, closing, contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import ClassVar
 
@@ -86,19 +86,26 @@ class DiskSampler:
 
 @contextmanager
 def record_values(
-    sampled: list[Site], requested: list[Site], record_directory: Path, name: str = "0"
+    sampled: list[Site],
+    requested: list[Site],
+    record_directory: Path,
+    name: str = "0",
+    hold_disk: Callable[[Site], AbstractContextManager[bool]] = lambda _: nullcontext(True),
 ) -> Iterator[None]:
-    """Sample the disks of the local replicas in sampled, and request forecasts from requested."""
+    """Sample the disks of the local replicas in sampled, and request forecasts from requested.
+
+    Each sample is read within hold_disk, unless that yields False.
+    """
     stopped = threading.Event()
 
     def sample_disks() -> None:
-        samplers = {site.name: DiskSampler(site) for site in sampled}
+        samplers = [(site, DiskSampler(site)) for site in sampled]
         while not stopped.wait(SAMPLE_PERIOD_S):
-            for site_name, sampler in samplers.items():
-                with suppress(SplitcastError):
-                    if sample := sampler.read_sample():
+            for site, sampler in samplers:
+                with hold_disk(site) as is_available, suppress(SplitcastError):
+                    if is_available and (sample := sampler.read_sample()):
                         # A file per start, because a kill can leave an incomplete line.
-                        append_events(record_directory, [sample], f"{site_name}-{start_time}")
+                        append_events(record_directory, [sample], f"{site.name}-{start_time}")
 
     def request_forecasts(site: Site) -> None:
         with SiteClient(site) as client:
