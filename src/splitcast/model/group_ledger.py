@@ -23,6 +23,7 @@ class GroupLedger:
     """
 
     state: Integers
+    is_recorded: bool  # `state` has the current groups
 
     def __init__(self, groups: Sequence[Group], own_ids: Container[str]) -> None:
         self.groups = [tuple(name for name in group if name in own_ids) for group in groups]
@@ -38,7 +39,7 @@ class GroupLedger:
             rows = [self._rows[key] for key in members if key in self._rows]
             last_origins.append(max((y if x == digest else _PENDING for x, y in rows), default=-1))
         self._last_origins: Integers = np.array(last_origins, np.int64)
-        self._is_recorded = False
+        self.is_recorded = False
         if state is None:
             self.record_groups()
         else:
@@ -46,14 +47,14 @@ class GroupLedger:
 
     def find_withheld_groups(self, origins: Integers, live_origin: int) -> Booleans:
         """Return [origin, group]. No earlier group was sent for a time after live_origin."""
-        if not self._is_recorded:
+        if not self.is_recorded:
             self._last_origins[self._last_origins == _PENDING] = live_origin
         return origins[:, None] <= self._last_origins
 
     def record_groups(self) -> None:
         """Add the current groups to `state`. Only an update may call it, since that is saved."""
-        if not self._is_recorded and _PENDING not in self._last_origins:
-            self._is_recorded = True
+        if not self.is_recorded and _PENDING not in self._last_origins:
+            self.is_recorded = True
             for members, *row in zip(
                 self._members, self._digests, self._last_origins.tolist(), strict=True
             ):

@@ -123,8 +123,13 @@ class SiteModel:
         return result
 
     def is_idle_step(self, step: int) -> bool:
-        """Return whether `uses_per_batch` leaves `step` without training on labels."""
-        return step % self._schedule.set_length < self._schedule.idle_length
+        """Return whether `uses_per_batch` leaves `step` without training on labels.
+
+        An idle step saves no array, so the first step after `load_state` is never idle. It saves
+        the converted weights, and the groups whose embeddings the following steps send.
+        """
+        is_idle = step % self._schedule.set_length < self._schedule.idle_length
+        return is_idle and self._network.ledger.is_recorded
 
     def prepare_batches(self, step: int) -> None:
         """Do the step's share of the next set of batches. Call it after every step."""
