@@ -22,6 +22,7 @@ from splitcast.replication.messages import Handover, Proposal, Standing
 from splitcast.replication.node import Node
 from splitcast.replication.requests import Requests
 from splitcast.simulation.replicas import driver
+from splitcast.simulation.replicas.disk import Disk
 from splitcast.simulation.replicas.faults import FaultInjector
 from splitcast.simulation.replicas.schedule import (
     ReplicaFault,
@@ -723,3 +724,14 @@ def test_replicas_serve_while_all_disks_stall(pause_end):
     run_until(15)
     leases = [(each.ready.read_lease, each.read_clock(site.time)) for each in voters]
     assert all(lease and now < lease.expiry for lease, now in leases)
+
+
+def test_replica_with_an_empty_disk_awaits_a_snapshot_and_reports_no_corruption():
+    site, _, (_, emptied, _) = start_site()
+    restart_replica(site, emptied, Disk())
+    faults = set()
+    while site.time < 10:
+        site.run_next_event()
+        faults.add(emptied.core.node.health.get_recent_fault(emptied.read_clock(site.time)))
+    assert "awaits_snapshot" in faults and "store_corrupt" not in faults
+    assert not emptied.core.applier.has_lost_stores

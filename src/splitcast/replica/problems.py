@@ -26,6 +26,12 @@ WORKER_PROBLEM_CODES = (
 
 # The problem's code, severity, message and remedy.
 _FAULTS: dict[Fault, tuple[str, Severity, str, str]] = {
+    "awaits_snapshot": (
+        "replica_catching_up",
+        "warning",
+        "is copying the trainer's stores",
+        "wait",
+    ),
     "disk_failed": (
         "replica_disk_failed",
         "critical",
@@ -117,7 +123,7 @@ def list_member_problems(
         return
     error = service.log_writer.error or service.store_error
     for key, member in status.replicas.items():
-        if member.fault and not (member.fault == "store_corrupt" and member.lag_entries is None):
+        if member.fault:
             code, severity, message, remedy = _FAULTS[member.fault]
             cause = f": {error}" if error and key == name else ""
             yield Problem(code, severity, f"replica {key} {message}{cause}", remedy, key)
@@ -133,7 +139,7 @@ def list_member_problems(
         yield _describe_missing_quorum(service)
     if own and own.fault == "slow_disk":  # which explains its role
         return
-    if status.role == "catching_up":
+    if status.role == "catching_up" and not (own and own.fault == "awaits_snapshot"):
         message = f"replica {name} is catching up with the trainer"
         yield Problem("replica_catching_up", "warning", message, "wait", name)
     elif status.role != "unreachable":

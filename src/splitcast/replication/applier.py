@@ -110,6 +110,8 @@ class Applier:
         """Return the follower whose leader the driver must ask for a snapshot."""
         follower, health = self._node.follower, self._node.health
         health.needs_repair = self.is_corrupt or self.has_lost_stores
+        is_superseded = self._log.mark is None or self._suspended_index is not None
+        health.awaits_snapshot = is_superseded and not self.is_corrupt
         if self.is_corrupt:
             health.corruption_time = now
         is_busy = self._is_fetching or self.snapshot or now < self._fetch_time

@@ -58,6 +58,7 @@ class Health:
         self.wall_offset = 0.0  # the wall clock minus the monotonic clock
         self.has_disk_error = False  # the last write of the log or of a store failed
         self.needs_repair = False  # a store is corrupt, lost or older than the log
+        self.awaits_snapshot = False  # that is only because the leader's stores supersede them
         self.write_time = math.inf  # at which the log write in progress began
         self.slow_write_s = 0.0  # the shorter of the last two log writes, if both were slow
         self._last_write_s = 0.0
@@ -104,7 +105,7 @@ class Health:
         if now - min(self.write_time, self.file_update_time) > self._timeout_s:
             return "slow_disk"
         if self.needs_repair:
-            return "store_corrupt"
+            return "awaits_snapshot" if self.awaits_snapshot else "store_corrupt"
         if now >= self.get_stall_time() or now - self.apply_time > STARVATION_TIMEOUT_S:
             return "worker_stalled"
         return None if self.can_start_engine(now) else "worker_stalled"

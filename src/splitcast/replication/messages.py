@@ -12,7 +12,7 @@ from splitcast.schema.replication_status import Fault
 
 ENTRY_OVERHEAD_BYTES = 200
 
-STORAGE_FAULTS: tuple[Fault, ...] = ("disk_failed", "store_corrupt")
+STORAGE_FAULTS: tuple[Fault, ...] = ("awaits_snapshot", "disk_failed", "store_corrupt")
 
 
 class Member(Struct, frozen=True, kw_only=True):

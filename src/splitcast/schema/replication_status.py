@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 Fault = Literal[
+    "awaits_snapshot",
     "disk_failed",
     "no_neighbors",
     "slow_disk",
