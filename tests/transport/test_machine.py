@@ -79,6 +79,11 @@ def steady_embeddings(monkeypatch):
     monkeypatch.setattr("splitcast.simulation.digest_model.SERVING_INTERVAL", 120)
 
 
+def test_hub_at_the_limit_of_full_rates_applies_a_gradient_per_edge_and_step(steady_embeddings):
+    _, gradient_counts = measure_star(create_star(42), 20)
+    assert sum(gradient_counts) >= 0.98 * SET_LENGTH * len(gradient_counts)
+
+
 def test_hub_at_its_limit_keeps_near_and_far_edges_fresh_and_trains_each_batch_once(
     steady_embeddings,
 ):
@@ -98,7 +103,7 @@ def test_hub_beyond_its_limit_serves_all_edges_alike_and_warns(steady_embeddings
     fresh_shares, batch_counts = measure_star(simulator, 50)
     assert min(fresh_shares) > 0.5
     # The rate of one batch in 24 steps gives an edge 2 or 3 of a set.
-    assert set(batch_counts) <= {1, 2, 3} and sum(batch_counts) > 0.9 * len(batch_counts) * 64 / 24
+    assert set(batch_counts) <= {2, 3} and sum(batch_counts) > 0.9 * len(batch_counts) * 64 / 24
     hub = simulator.sites[HUB]
     [problem] = build_status(hub.engine, hub._read_clocks()).problem_details
     assert (problem.code, problem.severity) == ("peer_budget_too_small", "warning")

@@ -77,10 +77,16 @@ class PlannedFrame:
 
     __slots__ = ("cost", "edge", "entry", "live", "messages")
 
-    def __init__(self, edge: OutboundEdge, messages: list[Message], cost: int) -> None:
-        self.edge, self.messages, self.cost = edge, messages, cost
-        self.live = edge.live  # that the first message carries or renews
+    def __init__(self, edge: OutboundEdge, step: int, is_heartbeat: bool = False) -> None:
+        self.edge, self.cost = edge, EMPTY_FRAME_COST
+        self.messages: list[Message] = []
+        self.live = live = edge.live  # that the first message carries or renews
         self.entry: StashEntry | None = None  # of its training embedding
+        if live and not is_heartbeat:
+            kind, payload = (RENEWAL, b"") if live is edge.sent_live else (LIVE, live.payload)
+            fields = live.origin, live.incarnation, payload, 0, False, live.embedding_id
+            self.messages.append(Message(kind, step, *fields))
+            self.cost += MESSAGE_HEADER_SIZES[kind] + len(payload)
 
 
 class Outbox:
@@ -152,36 +158,29 @@ class Outbox:
         if self.frames:
             unsent_count = sum(len(frame.messages) for frame in self.frames.values())
             self._drop_counts["outbound_unsent"] += unsent_count
-        due = []
+        due, extra_frames = [], []
         for neighbor_id in neighbor_ids:
             edge = self.edges[neighbor_id]
             interval, gradients = edge.rates.frame_interval, edge.gradients
             if gradients and step - gradients[0].step > MAX_GRADIENT_AGE:
                 self._expire_gradients(edge, step)
-            if (step + edge.offset) // interval > (edge.frame_step + edge.offset) // interval or (
-                gradients and step - gradients[0].step == MAX_GRADIENT_AGE
-            ):
+            if (step + edge.offset) // interval > (edge.frame_step + edge.offset) // interval:
                 due.append(edge)
+            elif gradients and step - gradients[0].step == MAX_GRADIENT_AGE:
+                extra_frames.append(PlannedFrame(edge, step))
         due.sort(key=attrgetter("frame_step"))
 
         frames, total, is_saturated = {}, 0, False
         for edge in due:
-            live, messages, cost = edge.live, [], EMPTY_FRAME_COST
-            if live and get_rows:
-                kind, payload = (RENEWAL, b"") if live is edge.sent_live else (LIVE, live.payload)
-                key, origin = live.embedding_id, live.origin
-                messages.append(
-                    Message(kind, step, origin, live.incarnation, payload, 0, False, key)
-                )
-                cost += MESSAGE_HEADER_SIZES[kind] + len(payload)
-            if total + cost > byte_limits[0]:
+            frame = PlannedFrame(edge, step, get_rows is None)
+            if total + frame.cost > byte_limits[0]:
                 is_saturated = True
                 break
-            total += cost
-            frames[edge.neighbor_id] = PlannedFrame(edge, messages, cost)
+            total += frame.cost
+            frames[edge.neighbor_id] = frame
         self.frames = frames
         if get_rows:
-            is_saturated |= self._add_training(step, total, byte_limits, get_rows)
+            is_saturated |= self._add_training(step, total, extra_frames, byte_limits, get_rows)
         self.saturation += (is_saturated - self.saturation) / SATURATION_STEP_COUNT
 
     def take_messages(self, neighbor_id: str, step: int, incarnation: int) -> tuple[Message, ...]:
@@ -236,13 +235,20 @@ class Outbox:
         self,
         step: int,
         total: int,
+        extra_frames: list[PlannedFrame],
         byte_limits: tuple[float, float, float],
         get_rows: Callable[[StashEntry], bytes],
     ) -> bool:
-        """Add gradients and embeddings to the frames. Return whether one of them did not fit."""
+        """Add gradients and embeddings to the frames. Return whether one of them did not fit.
+
+        `extra_frames` are for gradients that would expire before their edge's next frame. Each is
+        sent only with its gradient, since it would otherwise displace the training of other edges.
+        """
         next_entry = self._stash.entries.get(step + PIPELINE_DEPTH)
         # Whether it is beyond the edge's rate, since when it has waited, its frame and its batch.
-        offers: list[tuple[bool, float, PlannedFrame, StashEntry | None]] = []
+        offers: list[tuple[bool, float, PlannedFrame, StashEntry | None]] = [
+            (False, frame.edge.gradient_step, frame, None) for frame in extra_frames
+        ]
         for frame in self.frames.values():
             edge = frame.edge
             if edge.gradients:
@@ -260,9 +266,10 @@ class Outbox:
             cost = (
                 MESSAGE_SIZES[TRAINING] if entry else MESSAGE_SIZES[GRADIENT] * len(edge.gradients)
             )
-            if total + cost > byte_limits[1 + is_extra]:
+            total += cost if edge.neighbor_id in self.frames else cost + frame.cost
+            if total > byte_limits[1 + is_extra]:
                 return not is_extra
-            total += cost
+            self.frames[edge.neighbor_id] = frame
             frame.cost += cost
             if entry is None:
                 frame.messages += edge.gradients
