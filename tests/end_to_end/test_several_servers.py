@@ -1,6 +1,7 @@
 """A site with several server processes keeps its promises across all of them."""
 
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -9,12 +10,15 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from splitcast.cluster.inventory import build_inventory
+from splitcast.region.certificates import generate_api_identity
 from tests.support.cluster import (
     create_two_site_region,
     get_json,
@@ -204,6 +208,21 @@ def test_paused_main_server_stores_no_post_that_its_client_has_given_up(running_
     assert second.send_request("/v1/readings", build_post(timestamp, 202)).status == 200
     assert get_stored_flow(running_site[0], timestamp) == 202
     assert count_overwrites() == overwrite_count + 1
+
+
+def test_every_server_has_the_last_valid_certificate(tmp_path, stack):
+    site = build_inventory(create_two_site_region(tmp_path, "--https"))[0]
+    site = replace(site, ca_file=str(shutil.copy(site.ca_file, tmp_path)))
+    process = stack.enter_context(start_command("site", "run", site.directory, "--servers", 2))
+    _, extra = connect_to_servers(site, process.pid, 2, stack)
+    identity = generate_api_identity([])
+    Path(site.directory, "api-certificate.pem").write_text(identity.certificate_pem)  # no key yet
+    extra.process.kill()
+    wait_until(lambda: not extra.process.is_running())
+    connect_to_servers(site, process.pid, 2, stack)
+    Path(site.directory, "api-key.pem").write_text(identity.key_pem)
+    Path(site.ca_file).write_text(identity.certificate_pem)
+    connect_to_servers(site, process.pid, 2, stack)
 
 
 def test_servers_follow_the_connections_and_end_with_the_site(tmp_path, stack):

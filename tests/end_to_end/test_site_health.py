@@ -12,7 +12,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from splitcast.cluster.inventory import ClusterSite, build_inventory
-from splitcast.http.certificate_expiry import list_expiry_problems, read_validity
+from splitcast.http.certificate_expiry import list_expiry_problems, parse_validity
 from splitcast.system.files import replace_file
 from tests.support.cluster import (
     create_region,
@@ -51,7 +51,7 @@ def test_warning_precedes_the_expiry(tmp_path, start, lifetime_days, warning_day
     end, path = start + lifetime_days * DAY_S, tmp_path / "chain.pem"
     chain = create_certificate(start, end) + create_certificate(0, 1)
     path.write_bytes(b"a comment\n" + chain.replace(b"\n", b"\r\n"))
-    validity = read_validity(path)
+    validity = parse_validity(path.read_bytes())
     assert validity == (start, end)
     times = end - warning_days * DAY_S - 1, end - warning_days * DAY_S + 1, end + 1
     codes = [[problem.code for problem in list_expiry_problems(validity, now)] for now in times]

@@ -315,6 +315,7 @@ def create_server(backend, table, limits=None):
 
     endpoints = [*WORKER_ENDPOINTS, *build_site_endpoints(backend, collect_usage)]
     server = ApiServer(backend, endpoints, table, assign_rows, limits)
+    server.load_certificate()
     return server
 
 

@@ -3,7 +3,6 @@
 import base64
 import re
 from datetime import UTC, datetime
-from pathlib import Path
 from typing import NamedTuple
 
 from splitcast.ingest.samples.timestamps import format_timestamp
@@ -25,9 +24,9 @@ class Validity(NamedTuple):
     end: int
 
 
-def read_validity(certificate_path: Path) -> Validity | None:
-    """Return that of the file's first certificate, which is the server's own."""
-    certificate = _CERTIFICATE.search(certificate_path.read_bytes())
+def parse_validity(chain: bytes) -> Validity | None:
+    """Return that of the PEM `chain`'s first certificate, which is the server's own."""
+    certificate = _CERTIFICATE.search(chain)
     match = _VALIDITY.search(base64.b64decode(certificate[1])) if certificate else None
     return Validity(*map(_parse_time, match.groups())) if match else None
 

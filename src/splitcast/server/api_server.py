@@ -13,7 +13,7 @@ from splitcast.http.limits import ApiCounters, ApiLimits, ConnectionLimiter
 from splitcast.http.listener import Listener, open_listening_socket
 from splitcast.http.rate_limits import BucketRows, RateBucket
 from splitcast.http.server_table import ServerTable
-from splitcast.http.tls import ServerContexts
+from splitcast.http.tls import Certificate, ServerContexts, read_certificate
 from splitcast.schema.problems import Problem
 from splitcast.server.backend import ServingBackend
 from splitcast.server.connection import HttpConnection
@@ -32,19 +32,23 @@ class ApiServer:
         get_bucket_rows: Callable[[], BucketRows],
         limits: ApiLimits | None = None,
     ) -> None:
-        """`get_bucket_rows` returns the rows in `table` of the backend's current named tokens."""
+        """`get_bucket_rows` returns the rows in `table` of the backend's current named tokens.
+
+        For HTTPS, call `load_certificate` or `set_certificate` before `start`.
+        """
         limits = limits or ApiLimits()
         self.counters = ApiCounters()
         self._backend, self._table, self._get_bucket_rows = backend, table, get_bucket_rows
         self.router = Router(backend, self.counters, limits.job_timeout_s, self._build_verifier())
         self.router.add_endpoints(endpoints)
         self.limiter = ConnectionLimiter(limits, self.counters, table)
-        self._tls_contexts = self._load_tls_contexts()
+        self._tls_contexts: ServerContexts | None = None
         self._listener: Listener | None = None
 
     def start(self, listening_socket: socket.socket | None = None) -> Listener:
         """Listen on the configured address, or on the main server's `listening_socket`."""
         settings, is_tls = self._backend.configuration.settings, self._tls_contexts is not None
+        assert is_tls == settings.uses_https
         try:
             listening_socket = listening_socket or open_listening_socket(
                 settings.api_host, settings.api_port, is_tls
@@ -77,7 +81,20 @@ class ApiServer:
     def load_certificate(self) -> None:
         """Read the certificate for new connections, on any thread, or raise InputError."""
         # The listen address changes only on restart, so HTTPS must stay on until then.
-        self._tls_contexts = self._load_tls_contexts() or self._tls_contexts
+        if paths := self._backend.configuration.api_tls_files:
+            try:
+                self.set_certificate(read_certificate(*paths))
+            except OSError as error:
+                raise InputError(
+                    f"cannot load the HTTPS certificate {paths[0]} with the key {paths[1]}: {error}"
+                ) from error
+
+    def get_certificate(self) -> Certificate | None:
+        return self._tls_contexts.certificate if self._tls_contexts else None
+
+    def set_certificate(self, certificate: Certificate | None) -> None:
+        if certificate and certificate != self.get_certificate():
+            self._tls_contexts = ServerContexts(certificate)
 
     def list_problems(self) -> list[Problem]:
         contexts = self._tls_contexts
@@ -103,14 +120,3 @@ class ApiServer:
         if self._tls_contexts is None:
             return HttpConnection(self.router, self.limiter)
         return HttpsConnection(self.router, self.limiter, self._tls_contexts)
-
-    def _load_tls_contexts(self) -> ServerContexts | None:
-        paths = self._backend.configuration.api_tls_files
-        if paths is None:
-            return None
-        try:
-            return ServerContexts(*paths)
-        except OSError as error:
-            raise InputError(
-                f"cannot load the HTTPS certificate {paths[0]} with the key {paths[1]}: {error}"
-            ) from error

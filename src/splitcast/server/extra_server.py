@@ -10,7 +10,6 @@ import os
 import socket
 import time
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from math import inf
 from pathlib import Path
 
@@ -140,15 +139,13 @@ class ExtraServer(ExtraServerInterface):
             connection = socket.socket(fileno=arguments.channel_descriptor)
             await channel.loop.create_unix_connection(lambda: channel, sock=connection)
             backend, api = await self._start_api()
-            certificate_loader = ThreadPoolExecutor(1, "certificate")
             while True:
                 release_requests = await watcher.wait_for_change(None)
                 number = backend.state.number
                 if state := await channel.start_call(MainServerInterface.fetch_state, number):
                     backend.apply_state(state)
                     api.reload()
-                    # Requests do not wait for the disk. The main server reports any error.
-                    certificate_loader.submit(api.load_certificate)
+                    api.set_certificate(state.certificate)
                 release_requests()
 
     def get_usage(self) -> ServerUsage:
@@ -174,6 +171,7 @@ class ExtraServer(ExtraServerInterface):
         table = ServerTable(arguments.table_descriptor, arguments.server_index)
         endpoints = [*self._endpoints, *state.main_endpoints]
         self._api = api = ApiServer(backend, endpoints, table, lambda: backend.state.bucket_rows)
+        api.set_certificate(state.certificate)
         if self._hold:  # a change since the call
             api.hold_requests(self._hold)
         self._listener = api.start(socket.socket(fileno=arguments.listener_descriptor))

@@ -6,6 +6,7 @@ from typing import NamedTuple, Protocol
 from splitcast.http.endpoint import Endpoint
 from splitcast.http.rate_limits import BucketRows
 from splitcast.http.request_parser import Request
+from splitcast.http.tls import Certificate
 from splitcast.server.site_endpoints import ServerUsage
 from splitcast.settings.site_configuration import SiteConfiguration
 
@@ -26,6 +27,7 @@ class ServingState(NamedTuple):
 
     number: int  # rises with every change
     configuration: SiteConfiguration
+    certificate: Certificate | None  # the last valid one, whatever the files hold now
     bucket_rows: BucketRows
     record_path: str  # of the SharedRecord to serve from
     has_replicas: bool

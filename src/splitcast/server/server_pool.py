@@ -58,6 +58,8 @@ class ServerPool:
         self._site_endpoints = build_site_endpoints(site, self.collect_usage)
         endpoints = [*worker_endpoints, *self._site_endpoints]
         self.api = ApiServer(site, endpoints, self._table, self._assign_bucket_rows)
+        self.api.load_certificate()
+        site.loader.load_certificate = self._load_certificate
         site.on_reconfigured, site.add_server_counts = self.reload_servers, self.add_server_counts
         max_count = server_count or min(len(os.sched_getaffinity(0)), MAX_SERVER_COUNT)
         self._policy = ServerCountPolicy(server_count or 1, max_count)
@@ -108,6 +110,13 @@ class ServerPool:
         counters.open_connections = int(sum(self._table.open_counts))
         return ServerUsage(counters, cpu_time_s)
 
+    def _load_certificate(self) -> None:
+        """Runs on a thread. A repeated load may succeed although no file has changed."""
+        previous = self.api.get_certificate()
+        self.api.load_certificate()
+        if self.api.get_certificate() != previous:
+            self._site.channel.loop.call_soon_threadsafe(self.reload_servers)
+
     def _assign_bucket_rows(self) -> BucketRows:
         return self._buckets.assign_rows(self._site.configuration.settings.named_tokens.values())
 
@@ -122,6 +131,7 @@ class ServerPool:
         return ServingState(
             self._state_number,
             site.configuration,
+            self.api.get_certificate(),
             self._buckets.rows,
             f"/proc/{os.getpid()}/fd/{site.source.get_record().descriptor}",
             site.has_replicas(),

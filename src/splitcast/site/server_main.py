@@ -93,7 +93,6 @@ async def _serve_site(
     )
     api, membership = pool.api, MembershipService(site)
     site.list_api_problems = lambda: [*api.list_problems(), *membership.list_problems()]
-    site.loader.load_certificate = api.load_certificate
     prioritize_serving_thread()
     supervisor.check_progress(site.channel)
     tasks = [
