@@ -81,7 +81,7 @@ def test_stream_gets_no_event_for_another_block(large_api):
 
 
 def test_slow_reader_of_an_outdated_response_is_aborted_at_the_memory_limit(api, monkeypatch):
-    monkeypatch.setattr(large_response, "MAX_RETAINED_BYTES", 1_500_000)
+    monkeypatch.setattr(large_response, "MAX_RETAINED_BYTES", 500_000)
     api.backend.forecast, client = build_large_forecast(), api.connect()
     client.socket.sendall(encode_request())
     assert client.stream.peek(1)
@@ -89,6 +89,22 @@ def test_slow_reader_of_an_outdated_response_is_aborted_at_the_memory_limit(api,
     size = len(api.send_request(encode_request()).body)
     assert len(client.read_until_closed()) < size
     assert api.server.counters.aborts_by_reason == {"memory_limit": 1}
+
+
+def test_download_outlasts_other_requests_for_the_whole_site(api, monkeypatch):
+    """The two GeoJSON bodies share all entries but those of one block. Each exceeds the limit."""
+    monkeypatch.setattr(large_response, "MAX_RETAINED_BYTES", 1_000_000)
+    api.backend.forecast = forecast = build_block_forecast(np.random.default_rng(0), 10_000)
+    request, client = encode_request("/v1/forecast?format=geojson"), api.connect()
+    expected_body = api.send_request(request).body
+    client.socket.sendall(request)
+    assert client.stream.peek(1)
+    values = forecast.values.copy()
+    values[0] += 1
+    api.backend.forecast = dataclasses.replace(forecast, values=values)
+    assert 1_000_000 < len(api.send_request(request).body)
+    assert api.send_request(encode_request()).status == 200
+    assert client.read_response().body == expected_body
 
 
 def test_subset_has_the_joint_values_again_after_another_client_got_the_fallback(api):

@@ -7,9 +7,8 @@ from weakref import WeakValueDictionary
 
 CHUNK_BYTES = 32 * 1024
 MIN_LARGE_BYTES = 2 * CHUNK_BYTES
-MAX_RETAINED_BYTES = (
-    64 << 20
-)  # of rows, which a slow reader keeps in memory after they are outdated
+# Of rows in use, which a slow reader keeps after they are outdated, besides the largest body.
+MAX_RETAINED_BYTES = 64 << 20
 
 
 class LargeResponse(NamedTuple):
@@ -34,13 +33,21 @@ class RowStore:
         rows = Rows(pieces)
         rows.byte_count = sum(map(len, pieces))
         if rows.byte_count >= MIN_LARGE_BYTES:
-            retained_bytes = rows.byte_count
-            for older in reversed(list(self._rows.values())):
-                retained_bytes += older.byte_count if older else 0
-                if retained_bytes > MAX_RETAINED_BYTES:
-                    older.clear()
             self._rows[next(self._numbers)] = rows
+            self._discard_oldest_rows()
         return rows
+
+    def _discard_oldest_rows(self) -> None:
+        """Successive bodies share the pieces of unchanged blocks, and such a piece counts once."""
+        bodies = list(filter(None, self._rows.values()))
+        byte_counts = [rows.byte_count for rows in bodies]
+        max_bytes = MAX_RETAINED_BYTES + max(byte_counts)
+        if sum(byte_counts) > max_bytes:
+            pieces: dict[int, bytes] = {}  # by id
+            for rows in reversed(bodies):
+                pieces.update(zip(map(id, rows), rows, strict=True))
+                if sum(map(len, pieces.values())) > max_bytes:
+                    rows.clear()
 
 
 def generate_chunks(prefix: bytes, rows: Rows, separator: bytes, suffix: bytes) -> Iterator[bytes]:
