@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from splitcast.cluster.inventory import build_inventory
 from splitcast.region.certificates import generate_api_identity
+from splitcast.server.extra_server import PROBLEM_TIMEOUT_S
 from tests.support.cluster import (
     create_two_site_region,
     get_json,
@@ -223,6 +224,18 @@ def test_every_server_has_the_last_valid_certificate(tmp_path, stack):
     Path(site.directory, "api-key.pem").write_text(identity.key_pem)
     Path(site.ca_file).write_text(identity.certificate_pem)
     connect_to_servers(site, process.pid, 2, stack)
+
+
+def test_first_503_of_an_extra_server_names_the_cause(tmp_path, stack):
+    site = build_inventory(create_two_site_region(tmp_path))[0]
+    shutil.rmtree(Path(site.directory, "state"))
+    process = stack.enter_context(start_command("site", "run", site.directory, "--servers", 2))
+    main, extra = connect_to_servers(site, process.pid, 2, stack)
+    cause = b"waiting for a serving neighbor"
+    wait_until(lambda: cause in main.send_request("/v1/forecast").body)
+    start_time, response = time.monotonic(), extra.send_request("/v1/forecast")
+    assert response.status == 503
+    assert cause in response.body or time.monotonic() - start_time > PROBLEM_TIMEOUT_S / 2
 
 
 def test_servers_follow_the_connections_and_end_with_the_site(tmp_path, stack):

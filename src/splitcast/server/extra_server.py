@@ -33,6 +33,7 @@ from splitcast.system.clocks import read_monotonic
 
 LEASE_POLL_PERIOD_S = 0.001  # only while requests wait
 DRAIN_PERIOD_S = 1.0
+PROBLEM_TIMEOUT_S, PROBLEM_TTL_S = 0.25, 1.0  # of the main server's answer
 _NO_REPLICAS = Leases(inf, -inf, inf, -inf)
 
 
@@ -62,7 +63,8 @@ class ExtraBackend:
     def __init__(self, channel: Channel, client_sender: socket.socket, state: ServingState) -> None:
         self._channel, self._client_sender = channel, client_sender
         self._problem_messages: list[str] = []
-        self._problem_call: asyncio.Future[list[str]] | None = None
+        self._problem_task: asyncio.Task[None] | None = None
+        self._problem_expiry = -inf  # of `_problem_messages`
         self._read_waiter = LeaseWaiter(lambda: self._get_leases()[:2])
         self._access_waiter = LeaseWaiter(lambda: self._get_leases()[2:])
         self._record_path = ""
@@ -78,7 +80,12 @@ class ExtraBackend:
         return self._reader.get_forecast()
 
     def wait_for_forecast(self) -> asyncio.Future[None] | None:
-        return self._read_waiter.wait_for_lease()
+        """Without a lease to wait for, a request waits for the cause that its 503 will name."""
+        if future := self._read_waiter.wait_for_lease():
+            return future
+        if self._problem_task is None and read_monotonic() >= self._problem_expiry:
+            self._problem_task = asyncio.create_task(self._fetch_problem_messages())
+        return self._problem_task
 
     def has_current_access(self) -> bool:
         return self._get_leases().access_expiry > read_monotonic()
@@ -90,11 +97,6 @@ class ExtraBackend:
         return self.state.has_replicas
 
     def list_problem_messages(self) -> list[str]:
-        """Return the main server's answer to the previous call, and ask it again."""
-        call = self._problem_call
-        if call is None or call.done():
-            self._problem_messages = call.result() if call else []
-            self._problem_call = self._channel.start_call(MainServerInterface.list_problem_messages)
         return self._problem_messages
 
     def forward_request(self, request: Request) -> asyncio.Future[bytes]:
@@ -114,6 +116,12 @@ class ExtraBackend:
         return self._channel.start_call(
             MainServerInterface.answer_request, request, wait_start_time
         )
+
+    async def _fetch_problem_messages(self) -> None:
+        call = self._channel.start_call(MainServerInterface.list_problem_messages)
+        await asyncio.wait([call], timeout=PROBLEM_TIMEOUT_S)
+        self._problem_messages = call.result() if call.done() and not call.exception() else []
+        self._problem_task, self._problem_expiry = None, read_monotonic() + PROBLEM_TTL_S
 
     def _get_leases(self) -> Leases:
         self._reader.read_changes()
