@@ -102,7 +102,7 @@ def test_download_outlasts_other_requests_for_the_whole_site(api, monkeypatch):
     values = forecast.values.copy()
     values[0] += 1
     api.backend.forecast = dataclasses.replace(forecast, values=values)
-    assert 1_000_000 < len(api.send_request(request).body)
+    assert len(api.send_request(request).body) > 1_000_000
     assert api.send_request(encode_request()).status == 200
     assert client.read_response().body == expected_body
 
