@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from splitcast.admin import site_directory
 from splitcast.cli import cluster, credentials, enrollment, membership, region
 from splitcast.errors import InputError
-from splitcast.http.tls import ServerContexts, read_certificate
+from splitcast.http.tls import ServerContexts, read_pem_files
 from splitcast.region.certificates import read_certificate
 from splitcast.region.detector_details import read_detector_details
 from splitcast.region.fingerprints import compute_fingerprint
@@ -413,7 +413,7 @@ def test_sites_that_a_moved_detector_links_become_neighbors(order):
 
 
 def load_api_identity(site_id):
-    ServerContexts(read_certificate(*load_site_configuration(Path(site_id)).api_tls_files))
+    ServerContexts(read_pem_files(*load_site_configuration(Path(site_id)).api_tls_files))
 
 
 @pytest.fixture

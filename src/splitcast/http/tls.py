@@ -24,7 +24,7 @@ class Certificate(NamedTuple):
     key: bytes
 
 
-def read_certificate(chain_path: Path, key_path: Path) -> Certificate:
+def read_pem_files(chain_path: Path, key_path: Path) -> Certificate:
     return Certificate(chain_path.read_bytes(), key_path.read_bytes())
 
 

@@ -13,7 +13,7 @@ from splitcast.http.limits import ApiCounters, ApiLimits, ConnectionLimiter
 from splitcast.http.listener import Listener, open_listening_socket
 from splitcast.http.rate_limits import BucketRows, RateBucket
 from splitcast.http.server_table import ServerTable
-from splitcast.http.tls import Certificate, ServerContexts, read_certificate
+from splitcast.http.tls import Certificate, ServerContexts, read_pem_files
 from splitcast.schema.problems import Problem
 from splitcast.server.backend import ServingBackend
 from splitcast.server.connection import HttpConnection
@@ -83,7 +83,7 @@ class ApiServer:
         # The listen address changes only on restart, so HTTPS must stay on until then.
         if paths := self._backend.configuration.api_tls_files:
             try:
-                self.set_certificate(read_certificate(*paths))
+                self.set_certificate(read_pem_files(*paths))
             except OSError as error:
                 raise InputError(
                     f"cannot load the HTTPS certificate {paths[0]} with the key {paths[1]}: {error}"
