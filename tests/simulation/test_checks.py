@@ -132,13 +132,13 @@ def forget_neighbor_steps(original, self, clock_offset, record):
 
 @patch_function(exchange.NeighborExchange, "configure")
 def raise_budget(original, self, manifest, budget, *arguments):
-    original(self, manifest, 4 * budget, *arguments)
+    original(self, manifest, 2 * budget, *arguments)
 
 
 @patch_function(exchange.NeighborExchange, "configure")
 def refill_budget(original, self, manifest, budget, *arguments):
-    original(self, manifest, 4 * budget, *arguments)  # lower rates would leave the tokens unused
-    self.bucket.refill_rate /= 4
+    original(self, manifest, 2 * budget, *arguments)  # lower rates would leave the tokens unused
+    self.bucket.refill_rate /= 2
     self.bucket.charge_bytes(-self.bucket.burst)
 
 
@@ -263,7 +263,7 @@ CASES = [
         "P7",
         "sent",
         raise_budget,
-        Schedule(0, 13, is_star=True, budget_bytes_per_s=5000, digest_model=True),
+        Schedule(0, 9, is_star=True, budget_bytes_per_s=5000, digest_model=True),
     ),
     (
         "P7",
@@ -271,7 +271,7 @@ CASES = [
         refill_budget,
         Schedule(
             0,
-            13,
+            9,
             (Fault(FaultKind.RECONFIGURATION, (0,), 0.0, 20.0, 1.0),),
             is_star=True,
             budget_bytes_per_s=5000,
