@@ -67,3 +67,22 @@ def test_each_detector_is_in_one_group_per_time_across_changes_and_restarts(seed
             model.load_state(state)
     assert max(map(len, sent_groups.values())) == 1
     assert len(new_groups - first_groups) >= 5  # a new group is sent from the next origin on
+
+
+def test_rest_of_a_group_is_withheld_without_a_saved_ledger():
+    """The state was lost, or is that of a release before 0.7.0."""
+    complete = create_manifest({"a": 22, "b": 6}, replay=True, history_days=7)
+    groups = compute_edge_slots(complete, "a", 3)["b"].sent
+    group = max(groups, key=len)
+    assert len(group) > 3  # so that the rest is large enough to be sent
+    own_ids = tuple(name for name in complete.sites["a"].detectors if name != group[0])
+    card = SiteCard(site_id="a", host="localhost", peer_port=1, detectors=own_ids)
+    history = History(complete.parameters, own_ids)
+    add_flows(history, NOON + 3600, generate_flows(21, 8))
+    model = SiteModel(apply_own_detectors(complete, card), "a", CONFIG)
+
+    embeddings = model.encode_batch(history, 0, NOON).embeddings
+    is_sent = arrange_slots(embeddings, np.True_, 0).any(axis=(0, 2))
+    assert is_sent.tolist() == [bool(item) and item != group for item in groups]
+    encoding = model.create_forecaster().encode_live(history, NOON + 300)
+    assert arrange_slots(encoding.embeddings, np.True_, 0)[0, groups.index(group)].any()

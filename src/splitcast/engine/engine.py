@@ -17,6 +17,8 @@ updates. One that has waited for its disk runs the missed slots, and saves them 
 import math
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from splitcast.engine.checkpoint import (
     AuditRecord,
     Checkpoint,
@@ -137,11 +139,12 @@ class Engine:
             checkpoint.replay_origins, checkpoint.origin_removal_count, self.neighbors
         )
         origins.own_time = checkpoint.own_origin
-        self._has_uncounted_removal = parameters.replay and (
+        self._was_lost_or_restored = (
             self.recovery.lacks_steps()
             or checkpoint.has_uncounted_removal
             or saved_state == SavedState(Provenance.SAVED)  # lost, and then `site force-recovery`
         )
+        self._has_uncounted_removal = parameters.replay and self._was_lost_or_restored
         self.shedder = UpdateShedder()
         self.loss: float | None = None
         self.commit_error: str | None = None
@@ -207,6 +210,7 @@ class Engine:
         recovery, exchange = self.recovery, self.exchange
         if not recovery.is_complete and recovery.try_complete(now, len(self.neighbors)):
             self._last_slot = self.checkpoint.step  # a slot with only heartbeats can still be run
+            self._withhold_unknown_groups(now)
             self._resume_saved_step(now)
         if self.options.follows_wall_clock and recovery.is_complete:
             self.clock.slew_toward(recovery.get_nominal_time(now), now.monotonic)
@@ -331,6 +335,18 @@ class Engine:
             for item, message, time in zip(neighbors, messages, expiry_times, strict=True)
         ]
 
+    def _withhold_unknown_groups(self, now: Instant) -> None:
+        """Steps that the disk lacks may have sent the groups of a later revision (see GroupLedger).
+
+        The next step saves the changed model state, even without an update.
+        """
+        revisions = [item.terms.manifest_revision for item in self.neighbors.values() if item.terms]
+        is_revised = max([self.manifest.revision, *revisions]) > self.checkpoint.manifest_revision
+        if is_revised and (self._was_lost_or_restored or self.recovery.lost_span):
+            self.model.withhold_groups(self.publisher.get_origin(now.wall))
+            state = pack_arrays(self.model.get_state(), self.checkpoint.model_state)
+            self.checkpoint = replace(self.checkpoint, model_state=state)
+
     def _resume_saved_step(self, now: Instant) -> None:
         """Serve the saved step if its slot is still current, so no later one can exist (P5)."""
         saved = self.checkpoint
@@ -406,6 +422,7 @@ class Engine:
             origin_removal_count=origins.removal_count,
             own_origin=origins.own_time,
             has_uncounted_removal=self._has_uncounted_removal,
+            manifest_revision=self.manifest.revision,
             peer_records={name: neighbor.record for name, neighbor in self.neighbors.items()},
         )
         audit_record = AuditRecord(

@@ -5,7 +5,7 @@ time is a reading. So a group is withheld for all times up to its creation if an
 sent in another group before. A retired member makes the rest of its group a new group.
 """
 
-from collections.abc import Container, Sequence
+from collections.abc import Collection, Sequence
 
 import numpy as np
 import xxhash
@@ -15,6 +15,7 @@ from splitcast.schema.array_updates import freeze_array
 from splitcast.schema.arrays import Booleans, Integers
 
 _PENDING = np.iinfo(np.int64).max
+_UNKNOWN_DIGEST = 0  # the detector may have been in any group up to the row's origin
 
 
 class GroupLedger:
@@ -25,25 +26,38 @@ class GroupLedger:
     state: Integers
     is_recorded: bool  # `state` has the current groups
 
-    def __init__(self, groups: Sequence[Group], own_ids: Container[str]) -> None:
+    def __init__(self, groups: Sequence[Group], own_ids: Collection[str]) -> None:
+        """`groups` are those of the manifest, which may have retired members."""
+        self._published_groups, self._own_ids = groups, own_ids
         self.groups = [tuple(name for name in group if name in own_ids) for group in groups]
         self.load_state(None)
 
     def load_state(self, state: Integers | None) -> None:
-        """Without a state, no other group has been sent."""
-        self._rows = {} if state is None else {x: (y, z) for x, y, z in state.tolist()}
+        """Without a state, the groups of the manifest count as sent, with all their members."""
+        if state is None:
+            digests = ((x, compute_group_digest(x)) for x in self._published_groups)
+            rows = [(_hash_id(name), digest, -1) for group, digest in digests for name in group]
+            state = np.array(rows, np.int64).reshape(-1, 3)
+        self.state = freeze_array(state)
+        self._rows = {x: (y, z) for x, y, z in state.tolist()}
         self._members = [[_hash_id(name) for name in group] for group in self.groups]
         self._digests = list(map(compute_group_digest, self.groups))
         last_origins = []
         for members, digest in zip(self._members, self._digests, strict=True):
-            rows = [self._rows[key] for key in members if key in self._rows]
-            last_origins.append(max((y if x == digest else _PENDING for x, y in rows), default=-1))
+            sent = [self._rows[key] for key in members if key in self._rows]
+            origins = (y if x in (digest, _UNKNOWN_DIGEST) else _PENDING for x, y in sent)
+            last_origins.append(max(origins, default=-1))
         self._last_origins: Integers = np.array(last_origins, np.int64)
         self.is_recorded = False
-        if state is None:
-            self.record_groups()
-        else:
-            self.state = freeze_array(state)
+
+    def withhold_groups(self, last_origin: int) -> None:
+        """Withhold all groups up to last_origin, since `state` may lack some that were sent."""
+        rows = [
+            (key, _UNKNOWN_DIGEST, max(last_origin, self._rows.get(key, (0, -1))[1]))
+            for key in sorted({*self._rows, *map(_hash_id, self._own_ids)})
+        ]
+        self.load_state(np.array(rows, np.int64))
+        self.record_groups()
 
     def find_withheld_groups(self, origins: Integers, live_origin: int) -> Booleans:
         """Return [origin, group]. No earlier group was sent for a time after live_origin."""
@@ -52,7 +66,7 @@ class GroupLedger:
         return origins[:, None] <= self._last_origins
 
     def record_groups(self) -> None:
-        """Add the current groups to `state`. Only an update may call it, since that is saved."""
+        """Add the current groups to `state`. The step that calls it must save `state`."""
         if not self.is_recorded and _PENDING not in self._last_origins:
             self.is_recorded = True
             for members, *row in zip(

@@ -136,6 +136,10 @@ class SiteModel:
         if self._history is not None:
             self._batches.prepare_next_set(self._history, step, self._origin)
 
+    def withhold_groups(self, last_origin: int) -> None:
+        """Send no group for a time up to last_origin. Call it before the first embedding."""
+        self._network.ledger.withhold_groups(last_origin)
+
     def observe_prediction(self, prediction: Prediction) -> None:
         """Keep one served forecast per bin until its labels can weigh the members."""
         if self._history is None or prediction is self._observed:

@@ -108,6 +108,9 @@ class DigestModel(SiteModel):
     def observe_prediction(self, prediction: Prediction) -> None:
         """It has no members to weigh."""
 
+    def withhold_groups(self, last_origin: int) -> None:
+        """It has no groups."""
+
     def create_forecaster(self) -> Forecaster:
         """Its live embeddings change every few updates, so that the others are renewals."""
         return DigestForecaster(self._site, self._serving_digest)
