@@ -150,9 +150,13 @@ class HistoryLoader:
             self._locks.recent.release()
 
     def load_changes(self) -> None:
-        """Merge new and corrected readings. A thread that screens old ones takes over others."""
+        """Merge new and corrected readings. A thread that screens old ones takes over others.
+
+        Old ones wait until all blocks are loaded, since screening an import may take minutes.
+        """
         self._read_new_versions()
-        self._screen_pending_readings(is_blocking=False)
+        if all(block.is_loaded for block in self.history.blocks):
+            self._screen_pending_readings(is_blocking=False)
 
     def _read_new_versions(self) -> None:
         with self._locks.changes:
@@ -234,6 +238,7 @@ class HistoryLoader:
                 blocks = self._list_unbuilt_blocks()
             self._build_blocks(blocks, self.load_changes)
             self._rewrite_version = rewrite_version
+        self._screen_pending_readings(is_blocking=False)
 
     def rebuild_history(self) -> None:
         """Build every block again, after the store and the screening file were replaced."""

@@ -1,0 +1,31 @@
+"""A block without readings serves nothing, so it is loaded before old changes are screened."""
+
+from contextlib import closing
+
+from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
+from splitcast.storage.readings.store import ReadingStore
+from splitcast.worker import history_loader
+from tests.worker.test_history_blocks import DETECTOR_IDS, INTERVAL_S, LINKS, PARTITION, Site
+
+
+def test_restart_loads_all_blocks_before_it_screens_old_changes(tmp_path, monkeypatch):
+    with closing(ReadingStore(tmp_path, INTERVAL_S)) as store:
+        site = Site(store)
+        site.post_readings([9], "ab")
+        monkeypatch.setattr(history_loader, "MIN_PARALLEL_READING_COUNT", 0)
+        history = SiteHistory(site.parameters, DETECTOR_IDS, LINKS[:-1], None, PARTITION)
+        site.loader = history_loader.HistoryLoader(store, history)
+        site.loader.load_first_blocks()
+        assert not history.blocks[-1].is_loaded
+        add_old_blocks, unloaded_counts = History.add_old_blocks, []
+
+        def record_screening(block, readings):
+            unloaded_counts.append(sum(not item.is_loaded for item in history.blocks))
+            add_old_blocks(block, readings)
+
+        monkeypatch.setattr(History, "add_old_blocks", record_screening)
+        site.follow_store()
+        assert set(unloaded_counts) == {0}
+        history.set_links(LINKS)
+        site.check_history()
