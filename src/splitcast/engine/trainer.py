@@ -4,6 +4,7 @@ from collections import defaultdict
 
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from splitcast.engine.neighbor import Neighbor
 from splitcast.engine.shedding import UpdateShedder
@@ -11,16 +12,18 @@ from splitcast.engine.stash import Stash, StashEntry
 from splitcast.history.history import History
 from splitcast.history.site_history import SiteHistory
 from splitcast.model.compiler.executor import CompiledFunction, Workspace
+from splitcast.model.compiler.trace import Trace
 from splitcast.model.site_model import SiteModel, TrainResult
 from splitcast.protocol.batch_schedule import (
     get_batch_number,
     get_batch_origins,
     get_lookahead_step,
 )
-from splitcast.protocol.messages import BATCH_SIZE, PIPELINE_DEPTH, ROW_SIZE, Message
+from splitcast.protocol.messages import BATCH_SIZE, PIPELINE_DEPTH, Message
 from splitcast.protocol.quantization import (
     GRADIENT_COLUMNS,
     dequantize_rows,
+    expand_gradients,
     join_gradients,
     join_payloads,
     quantize_rows,
@@ -40,6 +43,14 @@ class TrainingStep(Struct, frozen=True):
     gradient_rows: bytes = b""  # the quantized gradients for all neighbors
     trained_blocks: tuple[int, ...] = ()
     is_idle: bool = False  # the settings, and not an overload, left it without an update
+
+
+def _dequantize_batches(
+    _: Trace, embeddings: NDArray[np.int8], *gradients: NDArray[np.int8]
+) -> list[Floats]:
+    """Return [neighbor, B, EMBEDDING_SIZE] for `embeddings` and for each of `gradients`."""
+    batches = [rows[None] for rows in (embeddings, *map(expand_gradients, gradients))]
+    return list(dequantize_rows(np.concatenate(batches, 0)))
 
 
 class SplitTrainer:
@@ -72,7 +83,7 @@ class SplitTrainer:
             )
         )
         self._dequantizers = defaultdict[int, CompiledFunction](
-            lambda: CompiledFunction(lambda _, rows: list(dequantize_rows(rows)), workspace)
+            lambda: CompiledFunction(_dequantize_batches, workspace)
         )
 
     def run_step(
@@ -132,19 +143,14 @@ class SplitTrainer:
     ) -> tuple[TrainResult, list[tuple[str, int]]]:
         entry = self._stash.entries.get(step) or self._encode_batch(step, origin)
         self._refresh_entry(entry)
-        rows = join_payloads([item.payload if item else None for item in received], BATCH_SIZE)
+        rows = [join_payloads([item.payload if item else None for item in received], BATCH_SIZE)]
         returned = self._stash.take_gradients(step)
         gradients_applied: list[tuple[str, int]] = []
-        payloads: list[bytes | None] = []
         for item in returned:
             self._refresh_entry(item.entry)
             gradients_applied += [(neighbor_id, item.step) for neighbor_id in item.payloads]
-            payloads += map(item.payloads.get, self._neighbors)
-        count = 1 + len(returned)
-        rows = np.concatenate([rows, join_gradients(payloads)])
-        embeddings, *gradients = self._dequantizers[count].run(
-            rows.reshape(count, -1, BATCH_SIZE, ROW_SIZE)
-        )
+            rows.append(join_gradients([*map(item.payloads.get, self._neighbors)]))
+        embeddings, *gradients = self._dequantizers[len(rows)].run(*rows)
         weighted = [
             (item.entry.batch, values, item.weight)
             for item, values in zip(returned, gradients, strict=True)

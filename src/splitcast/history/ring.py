@@ -1,7 +1,6 @@
 """A ring buffer of per-detector values, addressed by row number (timestamp // interval_s)."""
 
 import threading
-from functools import cache
 from typing import Any
 
 import numpy as np
@@ -108,11 +107,7 @@ class Ring:
 
 
 def _decode_values(codes: NDArray[np.uint16], denominator: int) -> Floats:
-    return _create_value_table(denominator).take(codes, mode="wrap")  # the fastest mode
-
-
-@cache
-def _create_value_table(denominator: int) -> Floats:
-    table = np.arange(MISSING_CODE + 1, dtype=np.float32) / np.float32(denominator)
-    table[MISSING_CODE] = np.nan
-    return table
+    values = codes.astype(np.float32)
+    values /= denominator
+    np.copyto(values, np.nan, where=codes == MISSING_CODE)
+    return values

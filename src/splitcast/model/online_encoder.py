@@ -1,5 +1,6 @@
 """The trained encoder, and the gradients of its weights from those that neighbors return."""
 
+import math
 from functools import partial
 
 import numpy as np
@@ -9,12 +10,13 @@ from splitcast.model.batches import Batch
 from splitcast.model.compiler.autodiff import Tape, compute_gradients
 from splitcast.model.compiler.executor import CompiledFunction, Workspace
 from splitcast.model.compiler.trace import Trace
+from splitcast.model.edge_layout import SLOT_COUNT
 from splitcast.model.features import ENCODER_FEATURE_COUNT
 from splitcast.model.network import LIVE_CHANNEL_COUNT
 from splitcast.model.parameters import Tensors
 from splitcast.model.site_layout import ChunkLayout
 from splitcast.model.split_network import SplitNetwork, unpack_live_channels
-from splitcast.protocol.messages import BATCH_SIZE
+from splitcast.protocol.messages import BATCH_SIZE, EMBEDDING_SIZE
 from splitcast.schema.arrays import Floats
 from splitcast.schema.quantities import Quantity
 
@@ -37,6 +39,12 @@ class OnlineEncoder:
             CompiledFunction(partial(self._backpropagate_slots, chunk), workspace)
             for chunk in self._chunks
         ]
+        # Per chunk: the flat indexes in an embedding gradient of [B, LIVE_CHANNEL_COUNT, its slot].
+        shape = len(split_network.layout.slot_groups) // SLOT_COUNT, BATCH_SIZE, EMBEDDING_SIZE
+        indexes = unpack_live_channels(np.arange(math.prod(shape), dtype=np.float32).reshape(shape))
+        self._gradient_indexes = [
+            indexes.take(chunk.slot_indexes, axis=2).astype(np.intp) for chunk in self._chunks
+        ]
 
     def compute_embeddings(self, batch: Batch) -> Floats:
         arrays: list[Floats] = []
@@ -46,12 +54,10 @@ class OnlineEncoder:
 
     def add_gradients(self, batch: Batch, embedding_gradient: Floats) -> None:
         """The forward pass is repeated, with weights that are up to 5 updates newer."""
-        all_slots = unpack_live_channels(embedding_gradient)
-        for chunk, function, inputs in zip(
-            self._chunks, self._backward_passes, batch.chunks, strict=True
-        ):
-            if inputs and (gradient := all_slots.take(chunk.slot_indexes, axis=2)).any():
-                function.run(inputs.features, inputs.live_weights, gradient)
+        for index, inputs in enumerate(batch.chunks):
+            gradient = embedding_gradient.take(self._gradient_indexes[index])
+            if inputs and np.count_nonzero(gradient):
+                self._backward_passes[index].run(inputs.features, inputs.live_weights, gradient)
 
     def _encode_chunks(
         self, quantity: Quantity, trace: Trace, expectations: Floats, *arrays: Floats

@@ -19,6 +19,11 @@ VARIANCE_DECAY = 0.99
 EPSILON = 1e-7
 AVERAGE_WARM_UP = 8  # early on, the average spans the last eighth of the updates
 STRIDE = 16  # with it, the step of a site of 50 detectors fits one page of the step log
+# NumPy would convert a Python float in every call. The offset of the gradient keeps the moments of
+# unused parameters out of the slow subnormal range.
+_MOMENTUM_DECAY, _VARIANCE_DECAY, _EPSILON, _GRADIENT_OFFSET = (
+    np.array(value, np.float32) for value in (MOMENTUM_DECAY, VARIANCE_DECAY, EPSILON, 1e-15)
+)
 
 
 class Optimizer:
@@ -34,9 +39,11 @@ class Optimizer:
         """`phase` shifts the changes of the average, so that colocated sites' do not coincide."""
         self._phase = phase
         self._initial, self._spans, self._config = initial, spans, config
-        self.weights, self._iterate, self._momentum, self._variance = (
-            np.empty(len(initial), np.float32) for _ in range(4)
+        self._iterate, self._momentum, self._variance = (
+            np.empty(len(initial), np.float32) for _ in range(3)
         )
+        self._weight_buffer = bytearray(self._iterate.nbytes)
+        self.weights = np.frombuffer(self._weight_buffer, np.float32)
         self.resume(initial, initial, 0)
 
     def resume(self, weights: Floats, average: Floats, update_count: int) -> None:
@@ -55,29 +62,29 @@ class Optimizer:
         Return whether `update_average` is due. `gradient` is overwritten. A non-finite one is
         skipped.
         """
-        if not math.isfinite(gradient @ gradient):
+        if not math.isfinite(gradient.dot(gradient)):
             return False
         config = self._config
         self.update_count += 1
         self._moment_count += 1
-        # The offset keeps the moments of unused parameters out of the slow subnormal range.
-        step = np.add(gradient, 1e-15, out=gradient)
-        self._momentum *= MOMENTUM_DECAY
-        self._momentum += step
-        step *= step
-        self._variance *= VARIANCE_DECAY
-        self._variance += step
+        step, momentum, variance = gradient, self._momentum, self._variance
+        np.add(gradient, _GRADIENT_OFFSET, step)
+        np.multiply(momentum, _MOMENTUM_DECAY, momentum)
+        np.add(momentum, step, momentum)
+        np.multiply(step, step, step)
+        np.multiply(variance, _VARIANCE_DECAY, variance)
+        np.add(variance, step, variance)
         # The moments are decayed sums; these totals of their weights turn them into means.
         momentum_total = (1 - MOMENTUM_DECAY**self._moment_count) / (1 - MOMENTUM_DECAY)
         variance_total = (1 - VARIANCE_DECAY**self._moment_count) / (1 - VARIANCE_DECAY)
-        np.sqrt(self._variance, out=step)
-        step += EPSILON
-        np.divide(self._momentum, step, out=step)
-        for index, (span, fraction) in enumerate(zip(self._spans, rate_fractions, strict=True)):
-            rate = config.learning_rate * fraction
-            step[span] *= rate * math.sqrt(variance_total) / momentum_total
+        np.sqrt(variance, step)
+        np.add(step, _EPSILON, step)
+        np.divide(momentum, step, step)
+        for index, span in enumerate(self._spans):
+            rate, part = config.learning_rate * rate_fractions[index], step[span]
+            np.multiply(part, rate * math.sqrt(variance_total) / momentum_total, part)
             self._rate_sums[index] += rate
-        self._iterate -= step
+        np.subtract(self._iterate, step, self._iterate)
         self._follow_iterate()
         return (self.update_count + self._phase) % config.average_interval == 0
 
@@ -94,7 +101,7 @@ class Optimizer:
 
     def _follow_iterate(self) -> None:
         start = self.update_count % STRIDE
-        weights = self.weights[start::STRIDE]
-        change = self._iterate[start::STRIDE] - weights
-        self.saved_weights = add_change(self.saved_weights, change, start, STRIDE)
-        weights[:] = self.saved_weights[start::STRIDE]
+        change = self._iterate[start::STRIDE] - self.weights[start::STRIDE]
+        self.saved_weights = add_change(
+            self.saved_weights, change, start, STRIDE, self._weight_buffer
+        )

@@ -230,7 +230,7 @@ class QuantityModel:
         is_labeled = batch.samples.quantity == self.quantity
         for turn in self._schedule.get_turns(batch.step) if is_labeled else ():
             index, blocks = turn.block_index, batch.samples.blocks
-            neighbors = self._network.layout.block_neighbors[index]
+            neighbors = self._network.layout.neighbor_selections[index]
             has_gradient[neighbors] = True
             # A large site would otherwise keep two sets of batches in memory.
             is_dropped = turn.is_last_use and not self._schedule.has_long_windows
@@ -241,7 +241,7 @@ class QuantityModel:
                 earlier_sum = self._gradient + (0 if earlier_sum is None else earlier_sum)
                 self._gradient.fill(0)
             block_errors, block_gradients = self.blocks[index].backpropagate_labels(
-                samples, embeddings.take(neighbors, 0), mask.take(neighbors, 0), turn
+                samples, embeddings[neighbors], mask[neighbors], turn
             )
             gradients[neighbors] += block_gradients
             error_sum, label_count = error_sum + block_errors, label_count + samples.label_count
@@ -263,7 +263,8 @@ class QuantityModel:
                 norms = np.sqrt((gradient * gradient).sum(axis=(1, 2), keepdims=True))
                 gradient *= limit / np.maximum(norms, limit)
             use_count = min(optional[0], self._use_count) if optional else 1
-            self._encoder.add_gradients(stashed.samples, gradient * use_count)
+            weighted = gradient * use_count if use_count > 1 else gradient
+            self._encoder.add_gradients(stashed.samples, weighted)
             highest_count = max(highest_count, use_count)
         return highest_count
 

@@ -80,6 +80,8 @@ class SiteLayout:
         received = [edges[key].received for key in site.neighbors]
         attended = _select_neighbors(partition, received, [*chain(*links.values())])
         self.block_neighbors: list[Integers] = [np.array(item, np.int64) for item in attended]
+        # The same, but as a slice where they are consecutive, since a slice selects without a copy.
+        self.neighbor_selections = list(map(_create_selection, attended))
         block_links: list[list[Link]] = [[] for _ in partition]
         attending_blocks: defaultdict[str, set[int]] = defaultdict(set)
         for index, neighbor_indexes in enumerate(attended):
@@ -141,6 +143,13 @@ def _select_neighbors(
         for index in selected:
             attended[index].append(neighbor_index)
     return attended
+
+
+def _create_selection(indexes: list[int]) -> slice | Integers:
+    """`indexes` are ascending."""
+    if indexes and indexes[-1] - indexes[0] + 1 == len(indexes):
+        return slice(indexes[0], indexes[-1] + 1)
+    return np.array(indexes, np.int64)
 
 
 def _build_chunk(

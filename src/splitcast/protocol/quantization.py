@@ -25,6 +25,9 @@ GRADIENT_COLUMNS = np.array(
     [slot * SLOT_SIZE + index for slot in range(SLOT_COUNT) for index in range(GRADIENT_SLOT_SIZE)]
     + list(range(EMBEDDING_SIZE, ROW_SIZE))
 )
+# For each byte of a row: whether a gradient carries it, and if so at which index.
+_IS_CARRIED = np.isin(np.arange(ROW_SIZE), GRADIENT_COLUMNS).astype(np.int8)
+_CARRIED_INDEXES = GRADIENT_COLUMNS.searchsorted(np.arange(ROW_SIZE))
 
 
 def quantize_rows(values: NDArray[np.float32]) -> NDArray[np.int8]:
@@ -69,18 +72,21 @@ def join_payloads(payloads: list[bytes | None], row_count: int) -> NDArray[np.in
 
 
 def join_gradients(payloads: list[bytes | None]) -> NDArray[np.int8]:
-    """Return [len(payloads), BATCH_SIZE, ROW_SIZE], with zeros in the channels without weights."""
+    """Return [len(payloads), BATCH_SIZE, GRADIENT_ROW_SIZE], with zeros for missing rows."""
     missing = bytes(BATCH_SIZE * GRADIENT_ROW_SIZE)
     data = b"".join([payload or missing for payload in payloads])
-    rows = np.zeros((len(payloads), BATCH_SIZE, ROW_SIZE), np.int8)
-    rows[..., GRADIENT_COLUMNS] = np.ndarray((*rows.shape[:2], GRADIENT_ROW_SIZE), np.int8, data)
-    return rows
+    return np.ndarray((len(payloads), BATCH_SIZE, GRADIENT_ROW_SIZE), np.int8, data)
+
+
+def expand_gradients(rows: NDArray[np.int8]) -> NDArray[np.int8]:
+    """[..., GRADIENT_ROW_SIZE] -> [..., ROW_SIZE], with zeros in the channels without weights."""
+    return rows.take(_CARRIED_INDEXES, -1) * _IS_CARRIED
 
 
 def dequantize_message(message: Message) -> NDArray[np.float32]:
     """Return [row, EMBEDDING_SIZE]."""
     if message.kind is MessageKind.GRADIENT:
-        return dequantize_rows(join_gradients([message.payload])[0])
+        return dequantize_rows(expand_gradients(join_gradients([message.payload])[0]))
     return dequantize_rows(join_payloads([message.payload], len(message.payload) // ROW_SIZE)[0])
 
 

@@ -1,9 +1,9 @@
 """Immutable float32 arrays whose successive versions are defined by small records.
 
 An update adds `scale * level` to every `stride`-th value, with one signed byte per level. The model
-uses only what `add_change` returns, so the update is the exact difference, and a store or a replica
-needs nothing else. Replaying it takes one multiplication and one addition per value, which IEEE 754
-rounds alike on every CPU. journal/step-record.md compares the alternatives.
+changes its weights only by `replay_update`, so the update is the exact difference, and a store or a
+replica needs nothing else. Replaying it takes one multiplication and one addition per value, which
+IEEE 754 rounds alike on every CPU. journal/step-record.md compares the alternatives.
 """
 
 import struct
@@ -16,6 +16,7 @@ from splitcast.schema.arrays import Floats
 MAX_LEVEL = 127
 MIN_SCALE = 1e-20  # keeps the products out of the subnormal range, which a CPU may flush to zero
 _HEADER = struct.Struct("<BBf")  # start, stride, scale
+_VALUE_TYPE = np.dtype("<f4")
 
 
 class UpdatedBytes(bytes):
@@ -31,22 +32,27 @@ def freeze_array(array: Floats) -> Floats:
     return np.ndarray(array.shape, array.dtype, array.tobytes())
 
 
-def add_change(frozen: Floats, change: Floats, start: int = 0, stride: int = 1) -> Floats:
+def add_change(
+    frozen: Floats, change: Floats, start: int = 0, stride: int = 1, buffer: bytearray | None = None
+) -> Floats:
     """Return the flat `frozen` with `change` added to `[start::stride]`.
 
     `change` is rounded to 1/MAX_LEVEL of its largest magnitude. `frozen` is a result of this
-    function or of `freeze_array`.
+    function or of `freeze_array`. `buffer` is that of `apply_update`.
     """
-    scale = max(float(np.abs(change).max(initial=0)) / MAX_LEVEL, MIN_SCALE)
+    magnitudes = np.abs(change)
+    largest = magnitudes.item(magnitudes.argmax()) if change.size else 0.0  # faster than `max`
+    scale = max(largest / MAX_LEVEL, MIN_SCALE)
     levels = np.rint(change * (1 / scale)).astype(np.int8)
     previous: object = frozen.base
     assert isinstance(previous, bytes), "the array is not frozen"
-    data = apply_update(previous, _HEADER.pack(start, stride, scale) + levels.tobytes())
+    data = apply_update(previous, _HEADER.pack(start, stride, scale) + levels.tobytes(), buffer)
     return np.ndarray(frozen.shape, np.float32, data)
 
 
-def apply_update(previous: bytes, update: bytes) -> UpdatedBytes:
-    replay_update(buffer := bytearray(previous), update)
+def apply_update(previous: bytes, update: bytes, buffer: bytearray | None = None) -> UpdatedBytes:
+    """`buffer` is the caller's copy of `previous`, if it has one. It is updated too."""
+    replay_update(buffer := buffer or bytearray(previous), update)
     data = UpdatedBytes(buffer)
     data.update, data.previous_checksum = update, get_checksum(previous)
     data.checksum = xxhash.xxh3_64_digest(data)
@@ -56,8 +62,10 @@ def apply_update(previous: bytes, update: bytes) -> UpdatedBytes:
 def replay_update(buffer: bytearray, update: bytes) -> None:
     """Change `buffer` in place. Raise ValueError if `update` is for another size."""
     start, stride, scale = _HEADER.unpack_from(update)
-    values = np.frombuffer(buffer, "<f4")[start::stride]
-    values += np.frombuffer(update, np.int8, offset=_HEADER.size) * np.float32(scale)
+    values = np.frombuffer(buffer, _VALUE_TYPE)[start::stride]
+    change = np.frombuffer(update, np.int8, -1, _HEADER.size).astype(np.float32)
+    change *= scale
+    values += change
 
 
 def find_update(previous: bytes, data: bytes) -> bytes | None:
