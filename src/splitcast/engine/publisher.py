@@ -7,11 +7,11 @@ steps go on.
 
 import math
 from collections.abc import Iterable
-from dataclasses import dataclass, replace
 from itertools import compress
-from typing import NamedTuple
 
 import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from splitcast.engine.replay_origin import Origin, ReplayOrigins
@@ -45,13 +45,13 @@ BLOCK_DELAY_PERIODS = 0.07
 ORIGIN_LEAD_FACTOR = 1.5
 
 
-class Snapshot(NamedTuple):
+class Snapshot(Struct, frozen=True):
     step: int
     forecaster: Forecaster
     live_messages: list[Message | None]  # per neighbor
 
 
-class ModelInputs(NamedTuple):
+class ModelInputs(Struct, frozen=True):
     """Equal inputs give an equal prediction. The first two compare by identity."""
 
     forecaster: Forecaster
@@ -59,8 +59,7 @@ class ModelInputs(NamedTuple):
     payloads: list[bytes | None]  # per neighbor; None if it is not used
 
 
-@dataclass(frozen=True, slots=True)
-class PreparedForecast:
+class PreparedForecast(Struct, frozen=True):
     """A forecast and the conditions under which it stays valid."""
 
     snapshot: Snapshot
@@ -125,7 +124,7 @@ class ForecastPublisher:
         snapshot, version = publication.snapshot, self._history.version
         if monotonic + self._clock.offset >= publication.expiry_region_time:
             # The caller is late, and one more forecast would make it later. The fallback exists.
-            snapshot = snapshot._replace(live_messages=[None] * len(snapshot.live_messages))
+            snapshot = replace(snapshot, live_messages=[None] * len(snapshot.live_messages))
         # While blocks wait, the renewals refresh them. Each caller's own share would delay a step.
         is_outdated = publication.inputs.encoding.is_complete and (
             version != publication.history_version
@@ -221,7 +220,7 @@ class ForecastPublisher:
                 None if name == neighbor_id else message
                 for name, message in zip(neighbor_ids, snapshot.live_messages, strict=True)
             ]
-            self.publish(self._build_publication(snapshot._replace(live_messages=messages), now))
+            self.publish(self._build_publication(replace(snapshot, live_messages=messages), now))
 
     def get_expiry_time(self, publication: PreparedForecast | None = None) -> float:
         """Return the monotonic time at which `publication`, by default the current one, expires."""
@@ -251,7 +250,7 @@ class ForecastPublisher:
         cached = self._fallback
         if cached is None or cached[0] is not publication:
             no_payloads: list[bytes | None] = [None] * len(self._site.neighbors)
-            prediction = self._predict(publication.inputs._replace(payloads=no_payloads))
+            prediction = self._predict(replace(publication.inputs, payloads=no_payloads))
             joint = publication.forecast
             fallback = self._create_forecast(
                 joint.step, {}, joint.origin, joint.latest_reading, joint.typical, prediction
@@ -340,7 +339,7 @@ class ForecastPublisher:
             return previous.prediction
         if (local := self._local_prediction) and local[0] == inputs:
             return local[1]
-        forecaster, encoding, payloads = inputs
+        forecaster, encoding, payloads = inputs.forecaster, inputs.encoding, inputs.payloads
         mask = np.array([payload is not None for payload in payloads], np.bool_)
         prediction = forecaster.predict(
             encoding, dequantize_payloads(payloads, LIVE_ROW_COUNT), mask
