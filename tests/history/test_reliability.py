@@ -106,6 +106,17 @@ def test_queue_in_a_faulty_fleet_is_followed():
     assert list_suspects(history) == []
 
 
+def test_real_event_does_not_make_its_healthy_fleet_count_as_faulty():
+    onset = MONDAY + 3 * DAY_S + 8 * HOUR_S
+    fleet = Fleet(is_faulty=False, end=onset + 20 * HOUR_S)
+    fleet.scale_readings(slice(2, 5), 0, onset)  # a closure
+    fleet.scale_readings(slice(10, 14), 1.8, onset)  # its detour
+    history = fleet.load_history()
+    # The first reading may be a spike.
+    assert np.isfinite(read_all_means(fleet, history)[fleet.times > onset, 10:14]).all()
+    assert history.get_detector_flags(fleet.end)["closed"] == ["d2", "d3", "d4"]
+
+
 def test_level_that_lasts_a_day_is_followed_and_stays_flagged():
     fleet = Fleet(is_faulty=True, end=END + DAY_S)
     fleet.scale_readings(2, 0.5)

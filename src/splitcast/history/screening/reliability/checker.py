@@ -8,7 +8,7 @@ from splitcast.history.ring import Ring
 from splitcast.history.screening.causes import Cause, Causes
 from splitcast.history.screening.reliability.doubts import Doubts
 from splitcast.history.screening.reliability.features import Bins, describe_bins
-from splitcast.history.screening.reliability.judge import judge_bins
+from splitcast.history.screening.reliability.judge import begin_day, judge_bins
 from splitcast.history.screening.reliability.profile import Profile
 from splitcast.schema.arrays import Integers, average_present
 from splitcast.schema.quantities import Quantity
@@ -16,7 +16,6 @@ from splitcast.schema.time_grid import DAY_S, HOUR_S, TimeGrid
 
 JUDGED_TARGETS = ("flow", "speed")  # the pretraining data has too few occupancies
 CHUNK_SIZE = 4096  # bins times detectors that are judged at once, so that they stay in the cache
-MEMORY_DAYS = 7  # of the site's share of doubted readings
 
 
 class ReliabilityChecker:
@@ -29,11 +28,7 @@ class ReliabilityChecker:
         """Write Cause.IMPROBABLE to causes, and return doubts after rows, which lie in one day."""
         grid, width = self._grid, len(doubts.evidence)
         if rows.start * grid.interval_s % DAY_S == 0:
-            doubts = doubts._replace(
-                evidence=np.minimum(doubts.evidence, DAY_S // grid.bin_s),
-                judged_s=doubts.judged_s - doubts.judged_s // MEMORY_DAYS,
-                doubted_s=doubts.doubted_s - doubts.doubted_s // MEMORY_DAYS,
-            )
+            doubts = begin_day(doubts, grid.bin_s)
         first_bin, stop_bin = rows.start // grid.rows_per_bin, rows.stop // grid.rows_per_bin
         verdicts, chunk_length = [doubts.is_masked[None]], max(CHUNK_SIZE // width, 1)
         for start in range(first_bin, stop_bin, chunk_length):

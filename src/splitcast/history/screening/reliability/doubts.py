@@ -8,6 +8,8 @@ from splitcast.history.screening.reliability.features import AVERAGES_SHAPE
 from splitcast.history.screening.reliability.network import LAYER_COUNT, WIDTH
 from splitcast.schema.arrays import Booleans, Floats, Integers, select_columns
 
+TODAY, YESTERDAY, EARLIER_DAYS = range(3)  # indices into Doubts.judged_s and Doubts.doubted_s
+
 
 class Doubts(NamedTuple):
     """Arrays are [D] unless noted. All are 0 for a detector that has not been judged."""
@@ -21,7 +23,7 @@ class Doubts(NamedTuple):
     # An episode of doubt lasts while its evidence, which rises with each suspect bin, is above 0.
     evidence: Integers
     start_times: Integers  # of the newest episode, in Unix seconds
-    # These decay from day to day.
+    # The next two are [3, D]: of today, of yesterday, and a decaying total of the earlier days.
     judged_s: Integers
     doubted_s: Integers  # within the first day of an episode
 
@@ -41,5 +43,6 @@ def create_doubts(width: int) -> Doubts:
         np.zeros(width, np.float32),
         np.zeros((2, width), np.float32),
         np.zeros(width, np.bool_),
-        *[np.zeros(width, np.int64)] * 4,
+        *[np.zeros(width, np.int64)] * 2,
+        *[np.zeros((3, width), np.int64)] * 2,
     )

@@ -2,13 +2,14 @@
 
 The network was trained on fleets with many faults. In a fleet with few, the same evidence is more
 often a real change. So the odds for masking a reading are scaled down by how rarely the block's
-other detectors are doubted. journal/reading-reliability.md has the measurements of the constants.
+other detectors were doubted before yesterday. A newer doubt may have the same cause, such as a
+detour. journal/reading-reliability.md has the measurements of the constants.
 """
 
 import numpy as np
 
 from splitcast.history.screening.reliability import network
-from splitcast.history.screening.reliability.doubts import Doubts
+from splitcast.history.screening.reliability.doubts import EARLIER_DAYS, TODAY, YESTERDAY, Doubts
 from splitcast.history.screening.reliability.features import Description
 from splitcast.schema.arrays import Booleans, Floats, Integers, fill_forward
 from splitcast.schema.time_grid import DAY_S
@@ -20,6 +21,21 @@ MIN_FLAGGED_S, MIN_FLAGGED_BINS = 1800, 3  # of evidence, to flag readings that 
 MAX_MASKED_S = DAY_S  # after which the readings of an episode are a new level, and only flagged
 FULL_FAULT_SHARE = 0.015  # of the other detectors' bins, from which the odds apply unscaled
 SHARE_EXPONENT = 8.0
+MEMORY_DAYS = 7  # of that share
+
+
+def begin_day(doubts: Doubts, bin_s: int) -> Doubts:
+    """Return doubts for the first bin of the next day."""
+
+    def advance_totals(totals: Integers) -> Integers:
+        earlier = totals[EARLIER_DAYS] - totals[EARLIER_DAYS] // MEMORY_DAYS + totals[YESTERDAY]
+        return np.stack([np.zeros_like(earlier), totals[TODAY], earlier])
+
+    return doubts._replace(
+        evidence=np.minimum(doubts.evidence, DAY_S // bin_s),
+        judged_s=advance_totals(doubts.judged_s),
+        doubted_s=advance_totals(doubts.doubted_s),
+    )
 
 
 def judge_bins(
@@ -42,9 +58,10 @@ def judge_bins(
     onset_times = np.maximum.accumulate(is_onset * start_times[:, None])
     np.maximum(onset_times, doubts.start_times, out=onset_times)
     is_recent = start_times[:, None] - onset_times < MAX_MASKED_S
-    judged_s = doubts.judged_s + is_judged.cumsum(axis=0) * bin_s
-    doubted_s = doubts.doubted_s + (is_doubted & is_recent).cumsum(axis=0) * bin_s
-    is_masked = is_suspect & is_recent & (mask_logits > compute_mask_limits(doubted_s, judged_s))
+    is_masked = is_suspect & is_recent & (mask_logits > compute_mask_limits(doubts))
+    judged_s, doubted_s = doubts.judged_s.copy(), doubts.doubted_s.copy()
+    judged_s[TODAY] += is_judged.sum(axis=0) * bin_s
+    doubted_s[TODAY] += (is_doubted & is_recent).sum(axis=0) * bin_s
 
     newest = len(is_judged) - 1 - is_judged[::-1].argmax(axis=0), np.arange(is_judged.shape[1])
     is_flagged = is_masked | is_likely & (evidence >= max(MIN_FLAGGED_S // bin_s, MIN_FLAGGED_BINS))
@@ -59,14 +76,15 @@ def judge_bins(
         is_masked[-1].copy(),
         evidence[-1].copy(),
         onset_times[-1].copy(),
-        judged_s[-1].copy(),
-        doubted_s[-1].copy(),
+        judged_s,
+        doubted_s,
     )
 
 
-def compute_mask_limits(doubted_s: Integers, judged_s: Integers) -> Floats:
-    """Return [bin, D]: the logit above which a reading is masked. Infinite in a healthy fleet."""
-    doubted_s, judged_s = (x.sum(axis=1, keepdims=True) - x for x in (doubted_s, judged_s))
+def compute_mask_limits(doubts: Doubts) -> Floats:
+    """Return [D]: the logit above which a reading is masked. Infinite in a healthy fleet."""
+    totals = doubts.doubted_s[EARLIER_DAYS], doubts.judged_s[EARLIER_DAYS]
+    doubted_s, judged_s = (x.sum() - x for x in totals)
     with np.errstate(divide="ignore"):
         shortfalls = np.log(FULL_FAULT_SHARE * (judged_s + DAY_S) / doubted_s)
     limits: Floats = SHARE_EXPONENT * np.maximum(shortfalls, 0)
