@@ -174,7 +174,7 @@ export const describeSuspectCause = (cause) =>
   `Readings ignored: ${SUSPECT_CAUSES[cause] ?? cause}`;
 
 export const describeSuspectReason = (reason) =>
-  reason === "improbable" ? "Unlike its earlier days and the similar detectors" : describeFlag(reason)[0];
+  reason === "improbable" ? "Unusual readings" : describeFlag(reason)[0];
 
 export const describeNeighbor = ({ connection, state }) =>
   describeCode(NEIGHBOR_STATES, connection === "connected" ? state : connection);
