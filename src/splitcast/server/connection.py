@@ -308,15 +308,20 @@ class HttpConnection(asyncio.Protocol):
         return not (self._is_write_paused or self._transport.is_closing())
 
     def write_event(self, event: bytes, is_last: bool = False) -> None:
+        """Call it only if `is_writable`. As in `data_received`, a direct write is then safe."""
         self.last_request_time = read_monotonic()
         if is_last:
             self._router.streams.remove_stream(self)
             self._is_streaming = False
             self._write_last_data(event)
-        else:
-            self._write_data(event)
-        if is_last or self._is_write_paused:
             self._update_flow_control()
+        elif records := self._encrypt_data(event):
+            try:
+                sent_bytes = write(self._descriptor, records)
+            except OSError:
+                sent_bytes = 0  # the transport repeats the call, and handles the error
+            if sent_bytes < len(records):
+                self._finish_write(records[sent_bytes:])
 
     def _write_response(self, response: bytes, request: Request) -> None:
         self._router.counters.responses_by_status[get_status_code(response)] += 1

@@ -10,7 +10,7 @@ import io
 from abc import ABC, abstractmethod
 from collections.abc import Collection, Iterable, Sequence
 from itertools import compress, count
-from operator import add, ne
+from operator import add, itemgetter, ne
 from time import gmtime, strftime
 from urllib.parse import quote
 
@@ -267,7 +267,9 @@ class GeoJsonLayout(ResponseLayout):
 
 
 def _select_entries(entries: dict[bytes, bytes], keys: Collection[bytes] | None) -> Iterable[bytes]:
-    return entries.values() if keys is None else map(entries.__getitem__, keys)
+    if keys is None:
+        return entries.values()
+    return itemgetter(*keys)(entries) if len(keys) > 1 else map(entries.__getitem__, keys)
 
 
 def _group_flags(ids_by_flag: dict[str, list[str]]) -> dict[str, list[str]]:

@@ -58,6 +58,7 @@ class EventStream:
     source: EventSource
     min_interval_s: float
     grant: Grant | None = None  # None after a change of the tokens
+    is_rate_limited: bool = False
     content: object = None  # the last one that was compared with `version`
     version: Hashable = None  # of the last event
     event_time: float = -inf  # of the last forecast event
@@ -76,6 +77,7 @@ class EventStream:
             try:
                 if (grant := self.grant) is None or grant.name:  # a named token may expire
                     grant = self.grant = self.authorize()
+                    self.is_rate_limited = grant.bucket is not None
                 if is_due and (version := self.source.get_version(forecast)) is not None:
                     if version == self.version:
                         self.content, self.rate_deadline = content, inf
@@ -116,7 +118,7 @@ class StreamHub:
         """`get_hold` returns a future while changed tokens have not been read."""
         self._backend, self._get_hold = backend, get_hold
         self._awaited_hold: asyncio.Future[None] | None = None
-        self._streams: dict[EventSink, EventStream] = {}  # by event_time, oldest first
+        self._streams: dict[EventSink, EventStream] = {}  # those with a rate limit by event_time
         self._unvisited: deque[EventSink] = deque()  # of the present pass; new streams first
         self._pass_content: object = None  # at the start of the present pass
         self._pass_time = 0.0  # of the next pass, unless the content changes before
@@ -168,6 +170,6 @@ class StreamHub:
                 # The process may have been paused since the previous event.
                 if not stream.write_due_event(sink, self._backend.get_forecast(), now):
                     self._pass_time = min(self._pass_time, now + POLL_INTERVAL_S)
-                if stream.event_time == now and sink in streams:
+                if stream.event_time == now and stream.is_rate_limited and sink in streams:
                     streams[sink] = streams.pop(sink)  # shares a rate round-robin
             now = monotonic()
