@@ -17,8 +17,8 @@ lanes, of which one was invalid, the other two were stored.
 |---|---|
 | Sum across messages in memory | Rejected. A lane is acknowledged before its sum is durable. Withholding the acknowledgment stalls at the broker's limit of 20 messages in flight. |
 | Store each lane durably | Right, but it needs a new kind of layer. Not built. |
-| Require `lane_count` of every directory and topic | Rejected. It refuses ordinary tables, which have no such option. |
-| Reject an input in which no detector has two lanes, and require the lanes of a source's last hour | Chosen. It leaves [FD1](bug-fd1-partial-lane-sum.md). A lane that is really removed costs an hour of readings. |
+| Require `lane_count` of every directory and topic | Rejected at first, since tables had no such option. |
+| Reject an input in which no detector has two lanes, and require the lanes of a source's last hour | Built, and [replaced](bug-fd1-partial-lane-sum.md) by a required `lane_count`. |
 
 ## The record of pulled values
 

@@ -137,7 +137,8 @@ def test_sum_counts_each_lane_once_and_needs_all(seed, absent_lanes):
                     expected[time, detector_id, "speed"] = sum(n * v for n, v in lanes) / total
     generator.shuffle(rows)
     speed = {"value": "v", "unit": "km/h"}
-    parsed = parse_document(rows, lane="lane", valid="ok", speed=speed, absent_lanes=absent_lanes)
+    fields = {"lane": "lane", "lane_count": "all", "absent_lanes": absent_lanes}
+    parsed = parse_document(rows, valid="ok", speed=speed, **fields)
     assert get_values(parsed) == pytest.approx(expected)
 
 
@@ -163,17 +164,6 @@ def test_invalid_lane_is_required_beyond_the_stated_count():
     assert get_values(parse_document(rows, lane="lane", lane_count=2)) == {}
 
 
-def test_input_with_a_single_lane_needs_a_stated_count():
-    rows = [{"id": key, "t": TIME, "lane": 1, "kind": kind, "n": 2} for key, kind in ("ax", "ay")]
-    parsed = parse_document(rows, lane=["lane", "kind"])
-    assert (get_values(parsed), parsed.rejection_counts) == ({}, {"incomplete": 2})
-    assert "lane_count" in parsed.describe_rejections()[0]
-    parsed = parse_document(rows, lane=["lane", "kind"], lane_count=2)
-    assert get_values(parsed) == {(START, "a", "flow"): 4}
-    parsed = parse_body(f"time,station,lane,volume\n{TIME},a,1,6\n{TIME},b,2,6", lane_column="lane")
-    assert (get_values(parsed), parsed.rejection_counts) == ({}, {"incomplete": 2})
-
-
 @pytest.mark.parametrize("period", [{}, {"source_interval": "60"}, {"period_column": "p"}])
 def test_lane_column_sums_the_rows_of_a_table(period):
     body = f"""time,station,lane,volume,speed,occupancy,status,p
@@ -182,7 +172,7 @@ def test_lane_column_sums_the_rows_of_a_table(period):
         {TIME},a,2,2,60,0.3,ok,60
         {TIME},b,1,5,90,0.1,ok,60
         {TIME},b,2,5,90,0.1,error,60"""
-    parsed = parse_body(body, lane_column="lane", **period)
+    parsed = parse_body(body, lane_column="lane", lane_count="2", **period)
     assert get_values(parsed) == parse_rows(f"{TIME},a,8,90,0.2")
     assert parsed.rejection_counts == {"missing": 1, "incomplete": 1}
 

@@ -25,12 +25,13 @@ class PullingSite:
         self._service = ReadingService(self.store, self.store.apply_operation, None)
         self._polls = None
 
-    def start_source(self, mapping=None, lane_column=None, **settings):
+    def start_source(self, mapping=None, lane_column=None, lane_count=None, **settings):
         """A second call is a restart."""
         if self._polls:
             self._polls.close()
         settings = {"every": 60} | settings if "url" in settings else settings
-        source = Source(mapping=mapping, lane_column=lane_column, pull=PullSettings(**settings))
+        pull = PullSettings(**settings)
+        source = Source(mapping=mapping, lane_column=lane_column, lane_count=lane_count, pull=pull)
         task = SourceTask("feed", source, self._configuration)
         polls = iterate_polls(task, lambda: self._service.find_source_position("feed"))
         self._polls = self._stack.enter_context(closing(polls))

@@ -155,7 +155,7 @@ def test_lanes_on_several_pages_are_summed_or_nothing_is_stored(site, style):
         return format_reply(json.dumps({"rows": rows, "next": following}), Link=link, ETag='"1"')
 
     mapping = create_mapping(
-        lane="lane", next_page="next" if style in ("link", "page_token") else None
+        lane="lane", lane_count="all", next_page="next" if style in ("link", "page_token") else None
     )
     query = "" if style in ("link", "header") else f"?at={{{{{style}}}}}"
     with run_feed_server(answer_request) as feed:

@@ -5,14 +5,12 @@ import time
 import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from dataclasses import replace
 from typing import IO, TYPE_CHECKING, NamedTuple, cast
 
 from splitcast.errors import InputError, StorageError
 from splitcast.ingest.formats.mapped_format import create_record_reader
 from splitcast.ingest.parser import WORKBOOK_SIGNATURES, ReadingsParser, create_site_parser
 from splitcast.ingest.request import GZIP_SIGNATURE
-from splitcast.ingest.samples.lanes import LaneTimes
 from splitcast.ingest.samples.report import ParsedReadings
 from splitcast.ingest.samples.source import find_options
 from splitcast.sources.messages import SourceTask
@@ -32,14 +30,13 @@ class PageSummary(NamedTuple):
 
 
 class DocumentReader:
-    """Parses documents by the rules of posts, and keeps their lanes and DATEX II site table."""
+    """Parses documents by the rules of posts, and keeps their DATEX II site table."""
 
     def __init__(self, task: SourceTask) -> None:
         assert task.source.pull
         self._task, self.settings = task, task.source.pull
         self.max_size = self.settings.max_megabytes * 1_000_000
         self._site_table: SiteTable = {}
-        self._lane_times: LaneTimes = {}
 
     @property
     def has_site_table(self) -> bool:
@@ -111,7 +108,6 @@ class DocumentReader:
         source, configuration = self._task.source, self._task.configuration
         parser = create_site_parser(source, configuration, time.time(), max_cell_count)
         parser.has_store, parser.site_table = True, self._site_table
-        parser.context = replace(parser.context, lane_times=self._lane_times)
         return parser
 
 

@@ -15,7 +15,7 @@ from splitcast.ingest.formats.mapped_times import convert_time
 from splitcast.ingest.samples.cells import encode_column, quote_text
 from splitcast.ingest.samples.detector_index import UNKNOWN_DETECTOR
 from splitcast.ingest.samples.lanes import NAME_SEPARATOR, Lanes
-from splitcast.ingest.samples.mapping import FeedMapping, ValueMapping, list_texts
+from splitcast.ingest.samples.mapping import ALL_LANES, FeedMapping, ValueMapping, list_texts
 from splitcast.ingest.samples.sample_set import ReadContext, SampleSet
 from splitcast.ingest.samples.samples import ERROR_CODES, InputFacts, create_samples
 from splitcast.ingest.samples.source import MAX_PERIOD_S
@@ -88,6 +88,7 @@ class _MappedReader:
         self._is_valid = self._compile_condition("valid", mapping.valid)
         self._get_detector = self._compile_text("detector", mapping.detector, mapping.id_separator)
         self._get_lane = self._compile_text("lane", mapping.lane, NAME_SEPARATOR)
+        self._has_lane_count = mapping.lane_count not in (None, ALL_LANES)
         self._get_lane_count = self._compile_text("lane_count", mapping.lane_count)
         self._get_time = self._compile_text("time", mapping.time)
         self._get_period = self._compile_text("period", mapping.period)
@@ -152,9 +153,9 @@ class _MappedReader:
             self._read_time(record, row)
             if self._mapping.lane and not lane:
                 raise ValueError("the mapping's lane selects nothing")
-            if self._mapping.lane_count and self.sample_set.lanes is not None:
+            if self._has_lane_count and self.sample_set.lanes is not None:
                 count = _parse_count(self._get_lane_count(record), "lane_count")
-                self.sample_set.lanes.stated_counts[detector] = count * self._width
+                self.sample_set.lanes.require_count(detector, count * self._width)
         except (ValueError, OverflowError) as error:
             row.error = str(error)
         is_valid = self._is_valid(record)
@@ -277,8 +278,7 @@ def _create_sample_set(mapping: FeedMapping, context: ReadContext) -> SampleSet:
     )
     sample_set = SampleSet(replace(context, description=description), facts)
     if mapping.lane or mapping.count_value_lanes() > 1:
-        field_count, is_absent_zero = len(list_texts(mapping.lane)), mapping.absent_lanes == "zero"
-        sample_set.lanes = Lanes(context.detectors, field_count, context.lane_times, is_absent_zero)
+        sample_set.lanes = Lanes(context.detectors, None, mapping.absent_lanes == "zero")
     return sample_set
 
 

@@ -85,7 +85,7 @@ def _describe_remedy(sample_set: SampleSet) -> str:
     column = sample_set.findings.subdivision_column or "LANE"
     return (
         "if they are lanes, directions or vehicle classes, sum them with "
-        f"{format_option('lane_column', column)}, or make each a detector and "
-        f"set {format_option('detector_column', f'ID,{column}')}; send corrections in a separate "
-        "input"
+        f"{format_option('lane_column', column)} and {format_option('lane_count', 'N')}, or make "
+        f"each a detector and set {format_option('detector_column', f'ID,{column}')}; send "
+        "corrections in a separate input"
     )

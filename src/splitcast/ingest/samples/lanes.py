@@ -12,41 +12,30 @@ from splitcast.errors import InputError
 from splitcast.ingest.samples.cells import Column
 from splitcast.ingest.samples.detector_index import UNKNOWN_DETECTOR, DetectorIndex
 from splitcast.ingest.samples.samples import QUANTITIES, Findings, Samples, get_keys
-from splitcast.schema.time_grid import HOUR_S
 
 NAME_SEPARATOR = "\0"
 MAX_SERIES_COUNT = 1_000_000
-MAX_LANE_AGE_S = HOUR_S  # for which a lane of an earlier input is required
 INCOMPLETE_MESSAGE = "another lane or class of this detector has no valid row with {time}"
-SINGLE_LANE_MESSAGE = (
-    "no detector has two lanes in this input, so others may be missing; send all lanes together, "
-    "state lane_count in a mapping, or name no lane if each detector has only one"
+SURPLUS_MESSAGE = (
+    "this detector has more lanes or classes with {time} than lane_count states; correct "
+    "lane_count, or leave out the rows of totals"
 )
-
-LaneTimes = dict[int, dict[str, int]]  # by detector and lane, the timestamp of its last record
 
 
 class Lanes:
-    """The series of one input.
+    """The series of one input. A reading needs one valid row of each of its detector's lanes.
 
-    A reading needs every lane that has a row for its time. Unless the detector has a stated count
-    or `is_absent_zero`, it also needs the detector's other lanes in this input and in `lane_times`.
+    An input cannot show that it lacks a lane, so the source states `lane_count`: a number, or that
+    each input has all lanes of its detectors.
     """
 
     def __init__(
-        self,
-        detectors: DetectorIndex,
-        field_count: int,
-        lane_times: LaneTimes | None,
-        is_absent_zero: bool = False,
+        self, detectors: DetectorIndex, lane_count: int | None, is_absent_zero: bool = False
     ) -> None:
-        """The first `field_count` parts of a lane's name are from the input.
-
-        `lane_times` is shared with the earlier and later inputs of a pulled source.
-        """
-        self._field_count, self._lane_times = field_count, {} if lane_times is None else lane_times
-        self.stated_counts: dict[int, int] = {}  # by detector, if the input states them
+        """If `lane_count` is None, the input has all lanes, or states them by `require_count`."""
         self._detectors, self._is_absent_zero = detectors, is_absent_zero
+        self._lane_count = lane_count
+        self._stated_counts: dict[int, int] = {}  # by detector
         self._series: dict[tuple[int, str], int] = {}
 
     def __len__(self) -> int:
@@ -65,6 +54,10 @@ class Lanes:
         if len(self) > MAX_SERIES_COUNT:
             raise InputError(f"the input has more than {MAX_SERIES_COUNT:,} different lanes")
         return np.array(series, np.int32)[codes]
+
+    def require_count(self, detector: int, lane_count: int) -> None:
+        """If the records of a detector state different counts, the largest applies to all."""
+        self._stated_counts[detector] = max(lane_count, self._stated_counts.get(detector, 0))
 
     def list_detectors(self) -> NDArray[np.int32]:
         """Return the detector of each series."""
@@ -89,10 +82,10 @@ class Lanes:
         samples = samples.take(np.argsort(get_keys(samples), kind="stable"))
         _, starts, counts = np.unique(get_keys(samples), return_index=True, return_counts=True)
         sums: Samples = samples.take(starts)
-        is_complete = counts == self._count_required_lanes(sums, unchecked_keys)
-        is_unproven = np.zeros(len(sums), np.bool_)
-        if not (self._is_absent_zero or self._has_several_lanes()):
-            is_unproven = ~np.isin(sums["detector"], list(self.stated_counts))
+        row_counts = self._count_rows(sums, unchecked_keys)
+        lane_counts = row_counts if self._is_absent_zero else self._count_lanes()[sums["detector"]]
+        has_surplus = row_counts > lane_counts
+        is_complete = (counts == lane_counts) & ~has_surplus
         is_complete &= np.maximum.reduceat(samples["period_s"], starts) == np.minimum.reduceat(
             samples["period_s"], starts
         )
@@ -107,49 +100,22 @@ class Lanes:
             sums["speed"] = totals / np.add.reduceat(weights, starts)
         is_complete &= ~np.isnan([sums[name] for name in QUANTITIES]).all(axis=0)
         for mask, message in (
-            (~is_complete, INCOMPLETE_MESSAGE),
-            (is_complete & is_unproven, SINGLE_LANE_MESSAGE),
+            (~is_complete & ~has_surplus, INCOMPLETE_MESSAGE),
+            (has_surplus, SURPLUS_MESSAGE),
         ):
             findings.add_rejections(samples, mask.repeat(counts), "incomplete", message)
-        is_complete &= ~is_unproven
         return sums[is_complete], int(counts[~is_complete].sum())
 
-    def _has_several_lanes(self) -> bool:
-        """Return whether each field varies within a detector, unlike in a document per lane."""
-        first_names: dict[int, list[str]] = {}
-        constant_fields = set(range(self._field_count))
-        for detector, name in self._series:
-            fields = name.split(NAME_SEPARATOR)
-            first_fields = first_names.setdefault(detector, fields)
-            constant_fields = {x for x in constant_fields if fields[x:][:1] == first_fields[x:][:1]}
-            if not constant_fields:
-                return True
-        return False
-
-    def _count_required_lanes(
-        self, sums: Samples, unchecked_keys: NDArray[np.int64]
-    ) -> NDArray[np.int64]:
-        detectors = self.list_detectors()
+    def _count_rows(self, sums: Samples, unchecked_keys: NDArray[np.int64]) -> NDArray[np.intp]:
+        """Return how many lanes have a row, valid or not, for each of `sums`."""
         times, series = np.divmod(np.unique(unchecked_keys), 1 << 24)
-        keys, row_counts = np.unique(times << 24 | detectors[series], return_counts=True)
-        row_counts = row_counts[keys.searchsorted(get_keys(sums))]
-        if self._is_absent_zero:
-            return np.asarray(row_counts)
-        timestamps = dict(zip(sums["detector"].tolist(), sums["timestamp"].tolist(), strict=True))
-        counts = np.zeros(detectors.max() + 1, np.int64)
-        counts[list(timestamps)] = self._update_lane_times(timestamps)
-        counts[list(self.stated_counts)] = list(self.stated_counts.values())
-        return np.asarray(np.maximum(counts[sums["detector"]], row_counts))
+        keys, counts = np.unique(times << 24 | self.list_detectors()[series], return_counts=True)
+        return np.asarray(counts[keys.searchsorted(get_keys(sums))])
 
-    def _update_lane_times(self, timestamps: dict[int, int]) -> list[int]:
-        """Record the lanes of each detector in `timestamps`, and return its recent lane count."""
-        for detector, timestamp in timestamps.items():
-            self._lane_times[detector] = {
-                name: last_timestamp
-                for name, last_timestamp in self._lane_times.get(detector, {}).items()
-                if abs(timestamp - last_timestamp) <= MAX_LANE_AGE_S
-            }
-        for detector, name in self._series:
-            if detector in timestamps:
-                self._lane_times[detector][name] = timestamps[detector]
-        return [len(self._lane_times[detector]) for detector in timestamps]
+    def _count_lanes(self) -> NDArray[np.intp]:
+        """Return the number of lanes of each detector."""
+        counts = np.bincount(self.list_detectors())
+        if self._lane_count:
+            counts[:] = self._lane_count
+        counts[list(self._stated_counts)] = list(self._stated_counts.values())
+        return counts

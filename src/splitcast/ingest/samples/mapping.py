@@ -15,6 +15,7 @@ from splitcast.schema.time_grid import DAY_S
 from splitcast.system.files import read_toml
 
 MAPPING_VERSION = 1
+ALL_LANES = "all"  # as lane_count: each input has all lanes of its detectors
 
 Unit = TypeVar("Unit")
 Text = Annotated[str, Meta(min_length=1)]
@@ -73,8 +74,15 @@ class FeedMapping(
         for name, item in quantities.items():
             if len(list_texts(item.value)) not in (width, width if name == "flow" else 1):
                 raise ValueError(f"{name}.value must list one expression for each of {width} lanes")
-        if not self.lane and (self.lane_count or self.absent_lanes == "zero"):
-            raise ValueError("lane_count and absent_lanes need the key lane")
+        if not self.lane and self.lane_count:
+            raise ValueError("lane_count needs the key lane")
+        if self.lane and not self.lane_count:
+            raise ValueError(
+                "lane needs the key lane_count: a detector's number of lanes or classes, an "
+                'expression for it, or "all" if each input has all lanes of its detectors'
+            )
+        if self.absent_lanes == "zero" and self.lane_count != ALL_LANES:
+            raise ValueError('absent_lanes = "zero" needs lane, and lane_count = "all"')
         if self.midnight == "end" and not (self.time_format and self.time_position == "end"):
             raise ValueError('midnight = "end" needs time_format and time_position = "end"')
         try:

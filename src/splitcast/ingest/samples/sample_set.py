@@ -19,7 +19,7 @@ from splitcast.ingest.samples.daylight_saving import UNDETERMINED, RepeatedRows,
 from splitcast.ingest.samples.detector_index import UNKNOWN_DETECTOR, DetectorIndex
 from splitcast.ingest.samples.evidence import Evidence
 from splitcast.ingest.samples.gaps import encode_keys
-from splitcast.ingest.samples.lanes import Lanes, LaneTimes
+from splitcast.ingest.samples.lanes import Lanes
 from splitcast.ingest.samples.samples import (
     REJECTED,
     SAMPLE_TYPE,
@@ -53,7 +53,6 @@ class ReadContext:
     source: str = ""  # the name of the input, for messages
     decimal_marks: frozenset[str] = frozenset(".,")  # those that the input's cells can prove
     is_quantity_default: bool = False  # description.quantity is the region's target, not an option
-    lane_times: LaneTimes | None = None  # of a pulled source's earlier documents
 
 
 class _Run(NamedTuple):

@@ -14,7 +14,7 @@ from msgspec import Meta
 from msgspec.structs import asdict, replace
 
 from splitcast.errors import InputError
-from splitcast.ingest.samples.mapping import FeedMapping
+from splitcast.ingest.samples.mapping import ALL_LANES, FeedMapping
 from splitcast.ingest.samples.pull_settings import PullSettings
 from splitcast.region.documents import get_document_directory
 from splitcast.schema.quantities import Quantity
@@ -25,6 +25,7 @@ SOURCE_VERSION = 2
 MAX_PERIOD_S = 86_400
 MAX_DECLARED_DELAY_S = 3500  # a row that may be an hour late fits both passes of that hour
 NAME_PATTERN = re.compile(r"[A-Za-z0-9_-]{1,64}")
+LANE_COUNT_PATTERN = re.compile(rf"[1-9][0-9]{{0,5}}|{ALL_LANES}")
 
 DateOrder = Literal["dmy", "mdy", "ymd"]
 
@@ -61,6 +62,10 @@ class SourceDescription(
     ] = None
     lane_column: Annotated[
         str | None, _describe("Columns A,B with the lane or class; a detector's rows are summed.")
+    ] = None
+    lane_count: Annotated[
+        int | str | None,
+        _describe("Rows per detector and time, or 'all' if each input has all of its lanes."),
     ] = None
     timestamp_column: Annotated[
         str | None, _describe("Column with the time, or YEAR,MONTH,DAY,HOUR[,MINUTE[,SECOND]].")
@@ -158,6 +163,17 @@ class SourceDescription(
             raise InputError(
                 f"time_zone {self.time_zone!r:.80} is not an IANA name such as 'Europe/Amsterdam'"
             ) from None
+        if self.lane_column and not LANE_COUNT_PATTERN.fullmatch(str(self.lane_count)):
+            raise InputError(
+                f"lane_column needs {format_option('lane_count', 'N')}: each detector's number of "
+                "lanes or classes, or 'all' if each input has all lanes of its detectors"
+            )
+        if self.lane_count is not None and not self.lane_column:
+            raise InputError(f"lane_count needs {format_option('lane_column', 'LANE')}")
+
+    def get_lane_count(self) -> int | None:
+        """Return lane_count if it is a number."""
+        return int(self.lane_count) if self.lane_count and self.lane_count != ALL_LANES else None
 
     def get_error_codes(self) -> tuple[float, ...]:
         return tuple(map(float, split_list(self.error_codes)))

@@ -102,9 +102,7 @@ class _TableReader:
         self._units, has_end_column = units, layout.time.end is not None
         self.sample_set = SampleSet(context, layout.facts, evidence, layout.zone, has_end_column)
         if layout.lane_columns:
-            self.sample_set.lanes = Lanes(
-                context.detectors, len(layout.lane_columns), context.lane_times
-            )
+            self.sample_set.lanes = Lanes(context.detectors, context.description.get_lane_count())
         self._layout, self._context, self._evidence = layout, context, evidence
         self.notes = Notes(layout, context, evidence, self.sample_set)
         self._findings = self.sample_set.findings
