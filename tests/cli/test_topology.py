@@ -46,6 +46,17 @@ def test_geojson_points_become_detectors(tmp_path):
     assert table.details["7"].name == "=A1, north"
 
 
+@pytest.mark.parametrize(
+    ("point", "message"),
+    [("[4, 60],", "line 1 column"), ('["4", 60]', "as numbers"), ("[NaN, 60]", "as numbers")],
+)
+def test_invalid_geojson_names_the_cause(tmp_path, point, message):
+    feature = f'{{"id": "a", "geometry": {{"type": "Point", "coordinates": {point}}}}}'
+    (path := tmp_path / "stations.json").write_text(f'{{"features": [{feature}]}}')
+    with pytest.raises(InputError, match=message):
+        invoke_command(print_detector_list, path)
+
+
 @pytest.mark.parametrize("tag", ["measurementSiteRecord", "measurementSite"])
 def test_site_table_becomes_detectors(tmp_path, tag):
     document = f"""<r:table xmlns:r="urn:r"><r:{tag} id="a">
@@ -83,7 +94,7 @@ def test_bearing_selects_the_direction_of_a_two_way_road(tmp_path):
 def test_sumo_links_include_the_length_inside_a_junction(tmp_path):
     lengths = {"in": 100, ":j": 12, "out": 200, "back": 100}
     edges = [f'<edge id="{x}"><lane id="{x}_0" length="{y}"/></edge>' for x, y in lengths.items()]
-    (network := tmp_path / "city.net.xml").write_text(
+    (network := tmp_path / "city.NET.XML").write_text(
         f"""<net>{"".join(edges)}<connection from="in" to="out" via=":j_0"/>
         <connection from=":j" to="out"/><connection from="in" to="back" dir="t"/></net>"""
     )

@@ -43,7 +43,7 @@ def read_detector_list(path: Path, id_property: str | None) -> list[ListedDetect
 @contextmanager
 def _open_file(path: Path) -> Iterator[IO[bytes]]:
     try:
-        with gzip.open(path) if path.suffix == ".gz" else path.open("rb") as stream:
+        with gzip.open(path) if path.suffix.lower() == ".gz" else path.open("rb") as stream:
             yield cast(IO[bytes], stream)
     except (EOFError, gzip.BadGzipFile, zlib.error) as error:
         raise InputError(f"{path} is incomplete or corrupt gzip data") from error
@@ -66,7 +66,9 @@ def _read_features(path: Path, id_property: str | None) -> list[ListedDetector]:
         with _open_file(path) as stream:
             features = json.load(stream)["features"]
         return [_parse_feature(feature, id_property) for feature in features]
-    except (ValueError, LookupError, TypeError, AttributeError, RecursionError) as error:
+    except ValueError as error:
+        raise InputError(f"{path} is neither valid JSON nor XML: {error}") from error
+    except (LookupError, TypeError, AttributeError, RecursionError) as error:
         raise InputError(f"{path} is neither a GeoJSON FeatureCollection nor XML") from error
 
 
@@ -78,8 +80,12 @@ def _parse_feature(feature: dict[str, Any], id_property: str | None) -> ListedDe
         raise InputError(f"a feature has no id; set --id-property to one of: {names:.300}")
     longitude = latitude = None
     if geometry.get("type") == "Point":
-        longitude, latitude = geometry["coordinates"][:2]
-        if abs(longitude) > 180 or abs(latitude) > 90:
-            raise InputError(f"the coordinates of {detector_id!r:.100} are not WGS 84 degrees")
+        longitude, latitude = point = geometry["coordinates"][:2]
+        is_numeric = all(isinstance(item, int | float) for item in point)
+        if not (is_numeric and abs(longitude) <= 180 and abs(latitude) <= 90):
+            raise InputError(
+                f"the coordinates of {detector_id!r:.100} are {point!r:.100}; expected the "
+                "longitude and the latitude as numbers, in WGS 84 degrees"
+            )
     cells = latitude, longitude, properties.get("name"), properties.get("bearing")
     return ListedDetector(detector_id, *map(format_value, cells))

@@ -58,7 +58,7 @@ def print_link_proposals(
     If NETWORK is a SUMO network (NAME.net.xml), DETECTORS is an additional file with its induction
     loops. Otherwise it is OpenStreetMap XML, and DETECTORS is a detectors.csv with coordinates.
     """
-    if network.name.removesuffix(".gz").endswith(".net.xml"):
+    if network.name.lower().removesuffix(".gz").endswith(".net.xml"):
         graph = read_sumo_graph(network, detectors)
     else:
         graph = read_osm_graph(network, detectors, max_offset)
