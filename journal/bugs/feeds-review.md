@@ -33,6 +33,7 @@ encoded sizes for 32 polls of 20,000 detectors with three quantities:
 ## Other findings
 
 - Arrays of values with only a start time, as in MnDOT's Mayfly, had no mapping, because JMESPath has no arithmetic. `period_index` reads them. Invented payloads in nine other shapes, among them Madrid's, WebTRIS, Berlin's and NGSI, gave their rows or an error that names the cause.
+- A JMESPath projection such as `counts[*]` omits each null, so `period_index = "_index"` stored the later values at earlier times. That combination is now refused.
 - A site of 20,000 detectors could cache eight DATEX II variants of an estimated 66 MB each. It now caches two.
 - Three replicas pulled a URL, a directory and a topic. A correction, a deletion and an undo of each survived two kills and a pause of the trainer, and a restore into a new directory. The secret was in no file, log, status or backup.
 - Grafana could not be installed. Prometheus accepts the dashboard's six queries.

@@ -218,3 +218,12 @@ def test_unreadable_line_rejects_only_itself():
 def test_error_names_the_cause(document, fields, message):
     with pytest.raises(InputError, match=message):
         parse_document(document, **fields)
+
+
+@pytest.mark.parametrize("records", ["counts[*]", "counts[]", "counts[?@ > `0`]", "@.counts[1:]"])
+def test_period_index_refuses_records_that_a_projection_renumbers(records):
+    document = {"id": "a", "t": TIME, "counts": [1, None, 3]}
+    fields = {"detector": "_root.id", "time": "_root.t", "period_index": "_index"}
+    flow = {"value": "_value", "unit": "veh/interval"}
+    with pytest.raises(InputError, match="select the array itself"):
+        parse_document(document, records=records, flow=flow, **fields)

@@ -66,6 +66,14 @@ class JmespathReader:
         self._interpreter = visitor.TreeInterpreter(options)
         texts = list_texts(mapping.records)
         self._record_paths = [self._compile_path("records", text) for text in texts]
+        if mapping.period_index and "_index" in mapping.period_index:
+            text = texts[max(len(texts) - 1 - mapping.period_index.count("_parent"), 0)]
+            if _has_projection(jmespath.compile(text).parsed):
+                problem = (
+                    "[], [*], a slice or a filter omits elements such as null, which would shift "
+                    "period_index; select the array itself, in an expression of its own"
+                )
+                raise build_mapping_error("records", text, problem)
         self._next_page = self.compile_expression("next_page", mapping.next_page or "`null`")
 
     def compile_expression(self, key: str, text: str) -> Expression:
@@ -152,6 +160,13 @@ class JmespathReader:
         finally:
             if not stream.closed:
                 text.detach()  # the caller may read the stream again
+
+
+def _has_projection(node: Any) -> bool:
+    """`node` is a node of JMESPath's syntax tree, or a bound of a slice."""
+    return isinstance(node, dict) and (
+        node["type"].endswith("projection") or any(map(_has_projection, node["children"]))
+    )
 
 
 def _parse_line(line: str) -> Any:
