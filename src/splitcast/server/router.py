@@ -28,7 +28,7 @@ from splitcast.server.backend import ServingBackend
 from splitcast.server.forecast_endpoint import ForecastService
 from splitcast.server.forecast_stream import EventStream, StreamHub
 from splitcast.server.head_cache import HeadCache
-from splitcast.server.route_endpoints import ROUTE_PATH
+from splitcast.server.route_endpoints import ROUTE_PATH, build_route_endpoints
 from splitcast.server.site_endpoints import LIVENESS_ENDPOINT
 from splitcast.server.static_files import build_not_found_error, read_static_response
 from splitcast.system.clocks import read_monotonic
@@ -78,6 +78,7 @@ class Router:
         self.file_endpoints = self._build_file_endpoints()
         self._add_routes(self.file_endpoints)
         self.add_endpoints([*self._forecasts.build_endpoints(), LIVENESS_ENDPOINT])
+        self.add_endpoints(build_route_endpoints(backend))
         self._openapi_response = b""
         self.reload_configuration(verifier)
 

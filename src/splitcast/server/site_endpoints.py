@@ -15,11 +15,7 @@ from splitcast.schema.forecast_schema import ReadinessQuery
 from splitcast.schema.status import SiteStatus
 from splitcast.server.backend import SiteBackend
 from splitcast.server.forecast_metrics import encode_forecast_metrics
-from splitcast.server.route_endpoints import (
-    NOT_SERVING,
-    answer_with_forecast,
-    build_route_endpoints,
-)
+from splitcast.server.route_endpoints import NOT_SERVING, answer_with_forecast
 
 
 class Probe(Struct):
@@ -122,5 +118,4 @@ def build_site_endpoints(
             other_response_types=("text/plain",),
             other_statuses={503: NOT_SERVING},
         ),
-        *build_route_endpoints(backend),
     ]
