@@ -1,0 +1,36 @@
+# Review of several server processes and the publication by blocks
+
+## Found and fixed
+Each has a test that failed before its fix.
+
+| Fault | How it showed | Fix |
+|---|---|---|
+| Large downloads were truncated | At 20,000 detectors, of two DATEX II downloads of 34 MB, 1.5 s apart, the first ended after 12 MB. One of 68 MB, with speeds, ended at the next JSON request for the whole site. | Successive bodies share the entries of unchanged blocks, but each counted in full against 64 MiB. A shared entry now counts once, and the largest body is exempt. The server's memory in that run is unchanged: 205 MB. |
+| An extra server read the HTTPS files itself | With a new certificate and the old key on disk, it failed at every start, so the site stayed with one process. By the code, a single failed load also left it with the old certificate for good. | The main server sends the content of its last valid files with the other settings. That also removed a thread. |
+| An extra server's 503 named no cause, or an old one | It used the main server's answer to its previous question, of any age. A stream gets only one such event. | The request waits up to 0.25 s for a current answer, which is kept for 1 s. |
+| Routes were forwarded to the main server | They got 503 while that was paused, and nothing checked their inputs' expiry after the detour. | Every process answers them. |
+
+`/v1/routes` and `/metrics/forecasts` are computed on a thread, so their tags are those of its start. Repeating a computation that outlasts the inputs would
+never end at a large site, whose replicas' leases may be shorter than one computation. Adding the tags after the computation would work, and is not built.
+
+## Tried without a finding
+- A site of 500 detectors in several blocks, with three replicas of three servers each, under posts, kills of extra servers, a paused trainer, a revocation during that
+  pause, and a killed neighbor. In 6,527 responses, no step went backward, no input was over 3 steps old, and responses with one `ETag` had the same values and flags in every
+  process. The revoked token got nothing after its command, and a limit of 839 requests admitted 837. All 497 acknowledged values were stored. The Python client and
+  HAProxy had no failure.
+- A directory of 0.6.0; another release installed under a running site whose extra servers were then killed; a changed port; two sites on one port; the monitoring token;
+  1,080 pipelined requests of mixed kinds.
+- 900 clients on a limit of 700 descriptors per process: 491 were kept and all still worked, 262 got one response, and 147 were reset within 3 ms.
+- `SPLITCAST_SERVERS=3` with about 150 end-to-end tests. Ten of them take a site's only child for its worker, and fail for that reason alone.
+
+## Streams
+The plan was an index of streams by block. It cannot help the measured case, a new origin, in which every block changes and every stream gets an event.
+For a change of three blocks, a visit without an event costs about 4 µs, which is estimated from the CPU time between origins. The index would save 20 ms of a pass of 60 ms
+over 5,000 streams, for ten set entries per stream. It was not built.
+
+Three changes together cut an event's CPU time by about 18%: writing to the socket without the transport, reordering only the streams that have a rate limit, and looking up a
+subset's entries in one call. They were not measured singly. With 5,000 streams on one process of a hub, side by side on a machine with three runnable processes per core,
+the medians of 8 events were 51 and 59 µs before, and 41 and 48 µs after.
+
+Before those changes, the interpreter had 59% of the CPU time, the kernel 19% and OpenSSL 10%. The lookups of ten entries, which miss the CPU's caches, were the largest part of the
+interpreter's. Entries in a list by row would be the next thing to try.
