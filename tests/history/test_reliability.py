@@ -1,7 +1,7 @@
 """The learned check of plausible wrong readings, on a fleet with few or many of them."""
 
 from datetime import UTC, datetime
-from itertools import pairwise
+from itertools import pairwise, product
 
 import numpy as np
 import pytest
@@ -9,8 +9,11 @@ from numpy.testing import assert_array_equal
 
 from splitcast.history.adjustments import Estimates, adjust_forecasts
 from splitcast.history.history import History
+from splitcast.history.screening.reliability.features import compute_peer_medians
+from splitcast.history.screening.reliability.profile import PEER_COUNT
 from splitcast.history.suspects import rank_suspects
 from splitcast.region.manifest import Link
+from splitcast.schema.arrays import compute_quantiles, replace_nan
 from splitcast.schema.readings import ReadingBlock
 from splitcast.settings.annotations import Annotation
 from tests.history.support import DAY_S, HOUR_S, MONDAY, NOON, create_parameters
@@ -166,3 +169,9 @@ def test_faults_that_a_rule_has_found_rank_before_doubts():
     fleet.values["flow"][fleet.times >= ONSET - HOUR_S, 6] = 300
     ranking = [(item.detector_id, item.reason) for item in list_suspects(fleet.load_history())]
     assert ranking == [("d6", "stuck"), ("d2", "improbable")]
+
+
+def test_peer_medians_equal_the_quantile_for_any_order_and_any_missing_peers():
+    values = np.float32(list(product((-2, -1, 1, 2, 3, np.nan), repeat=PEER_COUNT))).T
+    (expected,) = compute_quantiles(values, (0.5,))
+    assert_array_equal(compute_peer_medians(values[None])[0], replace_nan(expected))

@@ -17,6 +17,8 @@ from splitcast.schema.time_grid import DAY_S, HOUR_S, LABEL_S
 AVERAGE_DURATIONS_S = np.array([0, HOUR_S, 4 * DAY_S])
 AVERAGES_SHAPE = (2, len(AVERAGE_DURATIONS_S), 7)  # the totals, then their weights
 DESCRIBED_PEER_COUNT = 3
+# The comparisons of a sorting network for PEER_COUNT values
+SORTING_PAIRS = ((0, 3), (1, 4), (0, 2), (1, 3), (0, 1), (2, 4), (1, 2), (3, 4), (2, 3))
 MIN_VEHICLE_COUNT = 10  # per bin, counted or expected
 QUEUE_SPEED_RATIO = 0.7  # to the average speed of the last days, which includes their jams
 
@@ -48,7 +50,7 @@ def describe_bins(bins: Bins, profile: Profile, averages: Floats) -> Description
     logs = np.log(bins.target + profile.offset)
     residuals, levels = logs - hours.level, logs - profile.high
     peer_residuals = _read_peers(residuals, profile)
-    peer_median = replace_nan(compute_quantiles(peer_residuals.swapaxes(0, 1), (0.5,))[0])
+    peer_median = compute_peer_medians(peer_residuals)
     differences = residuals - peer_median
     sizes = np.tanh(np.square(differences / hours.spread / 4))
     other, occupancy = (np.log(np.where(x > 0, x, np.nan)) for x in (bins.other, bins.occupancy))
@@ -60,7 +62,7 @@ def describe_bins(bins: Bins, profile: Profile, averages: Floats) -> Description
     changes = series[:, None, :5] - means[:, :, :5]  # [bin, duration, series, D]
     jumps = changes[:, 0, 0]
     peer_jumps, peer_levels = _read_peers(jumps, profile), _read_peers(levels, profile)
-    peer_jump = replace_nan(compute_quantiles(peer_jumps.swapaxes(0, 1), (0.5,))[0])
+    peer_jump = compute_peer_medians(peer_jumps)
     site_median = compute_quantiles(residuals.T, (0.5,))[0][:, None]
 
     features = np.empty((len(logs), FEATURE_COUNT, len(profile.offset)), np.float32)
@@ -98,7 +100,8 @@ def describe_bins(bins: Bins, profile: Profile, averages: Floats) -> Description
         for column in columns:
             np.divide(column, unit, features[:, index])
             index += 1
-    np.arcsinh(features[:, :index], features[:, :index])
+    np.arcsinh(_zero_nan(features[:, :index]), features[:, :index])
+    scaled_count = index
     is_present = np.isfinite(series)
     unscaled = [
         1,
@@ -115,15 +118,39 @@ def describe_bins(bins: Bins, profile: Profile, averages: Floats) -> Description
         *(2 * profile.correlations * np.isfinite(peer_residuals))[:, described].swapaxes(0, 1),
         *_describe_swaps(logs, jumps, hours, profile),
     ]
-    for index, column in enumerate(unscaled, index):  # noqa: B020
+    for index, column in enumerate(unscaled, scaled_count):
         features[:, index] = column
     assert index == FEATURE_COUNT - 1
+    _zero_nan(features[:, scaled_count:])
     expected = np.exp(hours.level + peer_median / 2) - profile.offset
     outcomes = np.stack([bins.target, np.maximum(expected, 0)], axis=1)
     is_exempt = (changes[:, -1, 2] < np.log(QUEUE_SPEED_RATIO)) & (residuals < 0)
     is_exempt |= outcomes.max(axis=1) * bins.row_count < MIN_VEHICLE_COUNT
     is_exempt &= not bins.is_speed
-    return Description(replace_nan(features), is_present[:, 0], outcomes, is_exempt, averages)
+    return Description(features, is_present[:, 0], outcomes, is_exempt, averages)
+
+
+def compute_peer_medians(values: Floats) -> Floats:
+    """[bin, PEER_COUNT, D] -> [bin, D]: the median of compute_quantiles, and 0 in place of NaN.
+
+    NumPy's sort of such short rows takes several times as long.
+    """
+    ordered = list(values.swapaxes(0, 1).copy())
+    for low, high in SORTING_PAIRS:  # NaN sorts last
+        pair = ordered[low], ordered[high]
+        ordered[low], ordered[high] = np.fmin(*pair), np.maximum(*pair)
+    # Adding 0 times a NaN removes a rank that lies above the median.
+    medians = np.fmax(ordered[1], ordered[2] + 0 * ordered[3])
+    return replace_nan(np.fmax(ordered[0], medians))
+
+
+def _zero_nan(values: Floats) -> Floats:
+    """Return replace_nan(values), without its branches, which scattered gaps make slow."""
+    zeros = np.zeros_like(values[0])
+    positive = np.fmax(values, zeros)
+    np.fmin(values, zeros, values)
+    values += positive
+    return values
 
 
 def _read_peers(values: Floats, profile: Profile) -> Floats:
@@ -135,11 +162,12 @@ def _read_peers(values: Floats, profile: Profile) -> Floats:
 def _average_series(series: Floats, averages: Floats, bin_s: int) -> tuple[Floats, Floats]:
     """Return the means before each bin [bin, duration, series, D], and the last averages."""
     rates = (bin_s / (AVERAGE_DURATIONS_S + bin_s)).astype(np.float32)[:, None, None]
-    weights = np.isfinite(series)[:, None] * rates
-    terms = np.stack([weights * replace_nan(series)[:, None], weights], axis=1)
-    sums = run_recurrence((1 - weights)[:, None], terms, averages)
-    before = np.concatenate([averages[None], sums[:-1]])
-    return before[:, 0] / before[:, 1], sums[-1].copy()
+    sums = np.empty((1 + len(series), *averages.shape), np.float32)
+    sums[0] = averages
+    weights = np.multiply(np.isfinite(series).astype(np.float32)[:, None], rates, sums[1:, 1])
+    np.multiply(weights, _zero_nan(series)[:, None], sums[1:, 0])
+    run_recurrence((1 - weights)[:, None], sums[1:], averages)
+    return sums[:-1, 0] / sums[:-1, 1], sums[-1].copy()
 
 
 def _describe_swaps(logs: Floats, jumps: Floats, hours: Hours, profile: Profile) -> list[Floats]:

@@ -57,9 +57,14 @@ def run_network(
     zeros = np.zeros_like(states[0])  # NumPy vectorizes the maximum only with an array
     hidden, memories = np.maximum(weights["input"] @ features, zeros), []
     for layer in range(LAYER_COUNT):
-        gates = np.tanh(weights[f"gates{layer}"] @ hidden + weights[f"bias{layer}"]) * 0.5 + 0.5
-        terms = gates * (weights[f"values{layer}"] @ hidden)
+        # The augmented assignments overwrite an array, and replace a tensor.
+        gates, terms = weights[f"gates{layer}"] @ hidden, weights[f"values{layer}"] @ hidden
+        gates += weights[f"bias{layer}"] + zeros  # broadcasting a column is slower
+        gates = np.tanh(gates)
+        gates *= 0.5
+        gates += 0.5
+        terms *= gates
         memories.append(recurrence(np.subtract(1, gates), terms, states[layer]))
         mixed = weights[f"reduce{layer}"] @ np.concatenate([hidden, memories[-1]], 1)
-        hidden = hidden + np.maximum(mixed, zeros)
+        hidden += np.maximum(mixed, zeros)
     return weights["output"] @ hidden, memories
