@@ -309,6 +309,18 @@ def test_files_of_another_store_with_the_same_versions_are_not_used(tmp_path):
         site.check_history()
 
 
+def test_block_without_a_large_array_is_saved_and_loaded(tmp_path, built_ids):
+    parameters = create_parameters(interval_s=900, history_days=7)
+    with closing(ReadingStore(tmp_path, 900)) as store:
+        flows = {"flow": np.full((1, 1), 5, np.float32)}
+        store.write_block(ReadingBlock(np.array([START]), ("a",), flows), False)
+        for _ in range(2):
+            loader = HistoryLoader(store, SiteHistory(parameters, ["a"]))
+            loader.load_first_blocks()
+            assert loader.history.read_actuals(np.array([START + 900])).tolist() == [[5]]
+    assert built_ids == [("a",)]
+
+
 def test_history_stays_in_memory_if_its_files_cannot_be_written(store, tmp_path):
     (tmp_path / HISTORY_DIRECTORY).write_bytes(b"")
     site = Site(store)

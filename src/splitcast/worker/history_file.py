@@ -40,9 +40,8 @@ from splitcast.system.files import PRIVATE_MODE
 HISTORY_DIRECTORY = "history"
 PAGE_SIZE = 4096  # also the size from which an array gets an extent
 COMPARED_SIZE = 1024 * PAGE_SIZE
-MAX_WRITE_SIZE = (
-    16 * PAGE_SIZE
-)  # Linux caches a write as one folio, which a later one dirties whole
+# Linux caches a write as one folio, all of which a later write makes dirty.
+MAX_WRITE_SIZE = 16 * PAGE_SIZE
 MIN_FREE_BYTES = 256 << 20  # beside the file, since the stores need the space more
 _PICKLED_NAMES = {"dtype", "ndarray", "scalar", "_reconstruct", "_frombuffer"}
 
@@ -167,7 +166,9 @@ class HistoryFile:
         required = 2 * sum(map(len, rings)) + MIN_FREE_BYTES
         if shutil.disk_usage(self._data_path.parent).free < required:
             raise OSError(f"{self._data_path.parent} has under {required >> 20} MiB of free space")
-        return _open_locked(self._data_path, os.O_RDWR | os.O_CREAT | os.O_EXCL), None
+        file = _open_locked(self._data_path, os.O_RDWR | os.O_CREAT | os.O_EXCL)
+        file.truncate(PAGE_SIZE)  # a small block has no extent, and mmap rejects an empty file
+        return file, None
 
 
 def delete_other_files(state_directory: Path, kept: list[HistoryFile]) -> None:
@@ -246,7 +247,10 @@ def _verify_extents(file: io.FileIO, extents: list[_Extent]) -> bool:
 def _write_other_arrays(
     file: io.FileIO, arrays: list[_Bytes], previous: _Index | None, end: int
 ) -> tuple[list[_Extent], list[_Extent]]:
-    """Return the extent of each array, and the free extents. `end` is that of the rings."""
+    """Return the extent of each array, and the free extents. `end` is that of the rings.
+
+    Equal arrays share an extent, which is safe because screening changes only its rings in place.
+    """
     used, free = (previous.other_extents, previous.free_extents) if previous else ([], [])
     end = max([end, *(item.offset + _round_to_pages(item.size) for item in (*used, *free))])
     by_digest = {item.digest: item for item in used}
