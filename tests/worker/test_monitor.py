@@ -118,6 +118,16 @@ def test_slow_training_names_its_cause(
     assert [item.code for item in status.problem_details if "slow" in item.code] == expected
 
 
+@pytest.mark.parametrize("is_loaded", [True, False])
+def test_history_that_is_still_loading_is_no_missing_feed(tmp_path, is_loaded):
+    with ExitStack() as stack:
+        runtime = open_runtime(stack, create_configurations(tmp_path)[0])
+        runtime.loader.history.blocks[0].is_loaded = is_loaded
+        status = replace(runtime.get_status(), latest_reading=None)
+        SiteMonitor(runtime, runtime._checkpoints, runtime._readings).extend_status(status)
+    assert ("no_readings" in {item.code for item in status.problem_details}) == is_loaded
+
+
 def test_commit_that_waits_for_a_cpu_is_no_slow_disk(tmp_path, monkeypatch):
     with ExitStack() as stack:
         runtime = open_runtime(stack, create_configurations(tmp_path)[0])

@@ -109,6 +109,12 @@ def test_series_and_actuals_are_five_minute_means(api):
     assert actuals == dict(zip(DETECTOR_IDS, [3.2, 6.4, None], strict=True))
 
 
+def test_series_is_unavailable_until_its_block_is_loaded(api):
+    api.backend.history.get_block("a").is_loaded = False
+    request = encode_request("/v1/series?detector=a", token=OPERATOR_TOKEN)
+    assert api.send_request(request).status == 503
+
+
 @pytest.mark.parametrize("delay_s", [60, 240, 300, 540, 840, 900])
 def test_actuals_of_a_late_feed_cover_five_minutes(api, delay_s):
     api.backend.status.origin += delay_s

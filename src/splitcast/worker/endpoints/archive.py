@@ -4,6 +4,7 @@ import time
 from collections.abc import Sequence
 from contextlib import closing
 from datetime import UTC, datetime
+from http import HTTPStatus
 from typing import Annotated, Literal
 from urllib.parse import quote
 from zoneinfo import ZoneInfo
@@ -20,7 +21,7 @@ from splitcast.errors import InputError
 from splitcast.history.reports import Span
 from splitcast.history.stored_actuals import get_window_start, screen_stored_readings
 from splitcast.http.endpoint import Endpoint
-from splitcast.http.responses import encode_response
+from splitcast.http.responses import RETRY_HEADER, HttpError, encode_response
 from splitcast.ingest.samples.timestamps import parse_timestamp
 from splitcast.region.local_time import DATE_PATTERN, parse_local_time
 from splitcast.schema.descriptions import describe
@@ -153,7 +154,10 @@ def get_series(call: Call) -> Series | bytes:
     interval_s = history.grid.interval_s
     if end - start > (limit_s := max(MAX_ORIGIN_COUNT * interval_s, MIN_SERIES_LIMIT_S)):
         raise InputError(f"start and end are more than {limit_s // interval_s} intervals apart")
-    window_start = get_window_start(history.get_block(query.detector))
+    if not (block := history.get_block(query.detector)).is_loaded:
+        message = "the site is still screening this detector's history; repeat the request"
+        raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
+    window_start = get_window_start(block)
     actuals, spans = _read_actuals(call, query.detector, start, end, window_start)
     unscreened_times = (key for key, _ in actuals if key - history.grid.bin_s < window_start)
     unscreened_until = max(unscreened_times, default=None)

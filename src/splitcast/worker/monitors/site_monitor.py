@@ -95,7 +95,9 @@ class SiteMonitor:
         flags = forecast.detector_flags if forecast else {}
         status.commit_time_s = round(self._checkpoints.get_commit_time_s(), 3)
         status.flagged_detectors = {flag: len(detector_ids) for flag, detector_ids in flags.items()}
-        status.add_problems(self.feed.list_problems(status, self._runtime.loader.future_timestamp))
+        loader = self._runtime.loader
+        if all(block.is_loaded for block in loader.history.blocks):  # or latest_reading is unknown
+            status.add_problems(self.feed.list_problems(status, loader.future_timestamp))
         if forecast and not self.feed.is_stopped(status.origin, status.latest_reading):
             status.add_problems(list_detector_problems(flags, len(forecast.detector_ids)))
         training_problems = list(self._list_training_problems())
