@@ -169,13 +169,17 @@ def _find_dates(header: Header) -> list[int]:
 
 
 def _find_by_content(header: Header, pattern: re.Pattern[str]) -> list[int]:
-    """Return the column in which most cells match `pattern`, if there is exactly one."""
+    """Return the column in which most cells match `pattern`, if there is exactly one.
+
+    A detector column is none, although ids such as 10-11-12 look like dates.
+    """
+    rows, detector_indexes = header.rows[:5], header.match_role("detector")
     indexes = [
         index
         for index in range(len(header.cells))
         if index not in header.ignored_indexes
-        and 2 * sum(bool(pattern.fullmatch(row[index])) for row in header.rows[:5])
-        > len(header.rows[:5])
+        and not (index in detector_indexes and any(row[index] in header.known_ids for row in rows))
+        and 2 * sum(bool(pattern.fullmatch(row[index])) for row in rows) > len(rows)
     ]
     return indexes if len(indexes) == 1 else []
 
