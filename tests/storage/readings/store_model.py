@@ -82,12 +82,12 @@ class Model:
 
 
 class Scenario:
-    def __init__(self, store, seed, minutes=MINUTES):
+    def __init__(self, store, seed, minutes=MINUTES, offsets=OFFSETS):
         self.now = START + 86_400.0  # the test makes `get_time` the wall clock
         self.history = []  # for the message of a failure
         self._store, self._planner = store, ChangePlanner(store, MANY_DETECTORS)
         self._minutes, self._random, self._model = minutes, random.Random(seed), Model()
-        self._requests, self._last_values = [], {}
+        self._offsets, self._requests, self._last_values = offsets, [], {}
         self._has_wrong_clock, self._id_random = seed % 3 == 0, random.Random(seed)
 
     def run_step(self):
@@ -117,7 +117,7 @@ class Scenario:
         return self.now
 
     def post_readings(self):
-        self._post_values(self._create_values(self._random.choice(OFFSETS)))
+        self._post_values(self._create_values(self._random.choice(self._offsets)))
 
     def extend_post(self):
         """Send the previous rows again, with some new or revised ones."""
@@ -160,7 +160,7 @@ class Scenario:
         assert self._read_values() == expected and not any(change_ids[1:]), self.history
 
     def import_readings(self):
-        values, model = self._create_values(self._random.choice(OFFSETS)), self._model
+        values, model = self._create_values(self._random.choice(self._offsets)), self._model
         overwrite = self._random.random() < 0.7
         result = self._run_plan(self._planner.plan_import([build_content(values)], "f", overwrite))
         self.history[-1] += [values, overwrite, result.change_id]

@@ -11,7 +11,7 @@ from splitcast.storage.backup.salvage import salvage_store
 from splitcast.storage.readings import appendices
 from splitcast.storage.readings.changes import ChangePlanner, run_operations
 from splitcast.storage.readings.operations import StoreReadings
-from splitcast.storage.readings.records import APPENDIX_PREFIX
+from splitcast.storage.readings.records import APPENDIX_PREFIX, EXPIRY_PREFIX
 from splitcast.storage.readings.store import ReadingStore
 from tests.support.readings import START, create_block, get_cells
 
@@ -42,12 +42,15 @@ def run_random_operations(store, seed):
                 operations = planner.plan_reversal(change, not change.is_undone)
             case _:
                 operations = [StoreReadings(time=0, block=block, request_id=f"key{number % 150}")]
+                operations = [replace(operations[0], imported=choice.random() < 0.05)]
         operations = [replace(item, time=START + number) for item in operations]
         result = run_operations(store.apply_operation, operations)
         counts = result.added, result.overwritten, result.deleted, result.existing
         blocks = list(store.read_blocks())
         cells = [get_cells(*blocks, quantity=key) for key in ("flow", "speed")]
-        observations.append((counts, cells, store.get_latest_timestamp()))
+        with store.open_records() as records:
+            expiring_indexes = records.list_indexes(EXPIRY_PREFIX, None, None)
+        observations.append((counts, cells, store.get_latest_timestamp(), expiring_indexes))
         max_count = max(max_count, count_appendices(store))
     store.verify_content()
     return observations, max_count
@@ -56,6 +59,7 @@ def run_random_operations(store, seed):
 @pytest.mark.parametrize("seed", range(5))
 def test_appendices_change_no_reply_reading_or_undo(tmp_path, monkeypatch, seed):
     results = []
+    monkeypatch.setattr(appendices, "MAX_APPENDED_CHUNK_COUNT", 2)
     for min_bytes in (0, 1 << 30):
         monkeypatch.setattr(appendices, "MIN_CHUNK_BYTES", min_bytes)
         with closing(ReadingStore(tmp_path / str(min_bytes), 60)) as store:
@@ -74,13 +78,29 @@ def store(tmp_path, monkeypatch):
         yield store
 
 
-def test_appendices_are_merged_once_their_chunk_is_no_longer_open(store):
-    digests, counts = store.read_chunk_digests(0, START + 1920), []
-    for minute in (32, 64):
+def test_least_recently_posted_chunk_is_merged(store, monkeypatch):
+    monkeypatch.setattr(appendices, "MAX_APPENDED_CHUNK_COUNT", 2)
+    span, counts = (START, START + 1920), []
+    digests = store.read_chunk_digests(*span)
+    for minute in (-64, -63, 64, 65):
         store.write_block(create_block([minute], flow=1), imported=False)
         counts.append(count_appendices(store))
-    assert counts == [5, 0] and len(get_cells(*store.read_blocks())) == 8
-    assert store.read_chunk_digests(0, START + 1920) == digests != {}
+    assert counts == [5, 6, 6, 2] and len(get_cells(*store.read_blocks())) == 10
+    assert store.read_chunk_digests(*span) == digests != {}
+
+
+def test_post_after_a_deletion_is_appended(store):
+    run_operations(store.apply_operation, ChangePlanner(store, 1).plan_deletion(None, None, ("a",)))
+    store.write_block(create_block([0], "a", flow=7), imported=False)
+    assert count_appendices(store) == 1 and get_cells(*store.read_blocks())[0, "a"] == 7
+
+
+def test_appended_history_keeps_its_chunk_from_expiring(store):
+    store.write_block(create_block([1], "a", flow=7), imported=True)
+    assert count_appendices(store) == 6 and store.verify_content() == 2
+    operations = ChangePlanner(store, 1).plan_retention(START + 86_400, START + 86_400)
+    run_operations(store.apply_operation, operations)
+    assert get_cells(*store.read_blocks())[1, "a"] == 7
 
 
 @pytest.mark.parametrize("position", range(5))

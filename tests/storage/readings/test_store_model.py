@@ -4,6 +4,8 @@ from contextlib import closing
 
 import pytest
 
+from splitcast.storage.readings import appendices
+from splitcast.storage.readings.records import APPENDIX_PREFIX
 from splitcast.storage.readings.store import ReadingStore
 from tests.storage.readings.store_model import MINUTES, Scenario
 
@@ -18,3 +20,19 @@ def test_store_equals_its_model_after_every_step(tmp_path, monkeypatch, seed, mi
         monkeypatch.setattr(time, "time", scenario.get_time)
         for _ in range(60):
             scenario.run_step()
+
+
+@pytest.mark.parametrize("minutes", [MINUTES, MINUTES[:1]], ids=["sparse", "dense"])
+@pytest.mark.parametrize("seed", range(SEED_COUNT // 5))
+def test_store_with_appendices_equals_its_model(tmp_path, monkeypatch, seed, minutes):
+    """Parts are rare, since a chunk with any is rewritten."""
+    monkeypatch.setattr(appendices, "MIN_CHUNK_BYTES", 0)
+    monkeypatch.setattr(appendices, "MAX_APPENDED_CHUNK_COUNT", 2)
+    with closing(ReadingStore(tmp_path, 60)) as store:
+        scenario, appendix_count = Scenario(store, seed, minutes, [[None]] * 40 + [[0, 30]]), 0
+        monkeypatch.setattr(time, "time", scenario.get_time)
+        for _ in range(60):
+            scenario.run_step()
+            with store.open_records() as records:
+                appendix_count += records.count_keys(APPENDIX_PREFIX)
+    assert appendix_count

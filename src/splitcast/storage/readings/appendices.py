@@ -18,8 +18,9 @@ from splitcast.storage.readings.stamps import decode_chunk, encode_chunk, find_n
 
 MIN_CHUNK_BYTES = 32_768  # a smaller chunk costs little more than the other pages of a commit
 MAX_APPENDIX_COUNT = 400  # a reader merges so many in about 50 ms
-# Feeds may be late, so a chunk keeps its appendices until the chunk after the next one is written.
-OPEN_CHUNK_COUNT = 2
+# Only the most recently posted chunks keep appendices: those of live feeds, and of their revisions.
+MAX_APPENDED_CHUNK_COUNT = 4
+MAX_POSTED_CHUNK_COUNT = 2  # a post to more would only displace its own appendices
 
 
 def select_covered_layers(
@@ -32,18 +33,15 @@ def select_covered_layers(
 
     A post may cover only older cells. Readers merge no tombstones, so a newer one would be lost.
     """
-    if any(layer.period_s for layer in new_layers) or new_layers[0].content.imported:
+    if any(layer.period_s for layer in new_layers):
         return None
     base = records.read_base_chunk(index)
     if base is None or base.count_value_bytes() < MIN_CHUNK_BYTES:
         return None
-    latest_index = records.find_latest_chunk_start() // records.chunk_span_s
-    if index <= latest_index - OPEN_CHUNK_COUNT:
-        return None
     if records.count_appendices(index) >= MAX_APPENDIX_COUNT:
         return None
     layers = records.read_base_layers(index, base)
-    if any(layer.period_s for layer in layers):
+    if any(layer.period_s > 0 for layer in layers):  # a sum depends on more than the post's cells
         return None
     block = new_layers[0].content.get_block()
     for appendix in records.read_appendices(index, block.timestamps.item(0)):
@@ -60,10 +58,12 @@ def select_covered_layers(
     return combine_layers(covered, records.interval_s)
 
 
-def merge_oldest_appendices(records: Records, written_index: int) -> None:
-    """Rewrite one chunk that is no longer open, so that reading it needs no merge."""
-    index = records.find_oldest_appended_index()
-    if index is not None and index <= written_index - OPEN_CHUNK_COUNT:
+def merge_oldest_appendices(records: Records) -> None:
+    """Rewrite the least recently posted chunks, so that reading them needs no merge."""
+    indexes = records.list_appended_indexes()
+    if len(indexes) <= MAX_APPENDED_CHUNK_COUNT:
+        return
+    for index in sorted(indexes, key=records.find_appendix_version)[:-MAX_APPENDED_CHUNK_COUNT]:
         chunk = records.read_chunk(index)
         records.write_chunk(index, chunk, chunk, records.read_layers(index, chunk))
 

@@ -293,8 +293,18 @@ class Records:
     def count_appendices(self, index: int) -> int:
         return self.count_keys(get_key(APPENDIX_PREFIX, index))
 
-    def find_oldest_appended_index(self) -> int | None:
-        return next(map(decode_integer, self._scan_keys(APPENDIX_PREFIX)), None)
+    def list_appended_indexes(self) -> list[int]:
+        """Return the chunks that have appendices. It reads one key of each."""
+        indexes, first = list[int](), b""
+        while key := next(self._scan_keys(APPENDIX_PREFIX, first), None):
+            indexes.append(decode_integer(key))
+            first = key[:INTEGER_SIZE] + b"\xff" * (2 * INTEGER_SIZE + 1)
+        return indexes
+
+    def find_appendix_version(self, index: int) -> int:
+        """Return the version of the chunk's newest appendix."""
+        keys = self._scan_keys(get_key(APPENDIX_PREFIX, index))
+        return max(decode_integer(key[INTEGER_SIZE:]) for key in keys)
 
     def write_appendix(self, index: int, content: Chunk, layers: list[Layer]) -> None:
         """Add readings to an existing chunk. The arguments are the fields of `Appendix`."""
@@ -319,6 +329,8 @@ class Records:
         content = replace(content, version=self._advance_version(index, version))
         appendix = Appendix(index, base_version, len(keys), content, layers)
         checksum = self._write_record(appendix.get_key(), appendix)
+        if content.imported:
+            self.transaction.delete(get_key(EXPIRY_PREFIX, index))
         self.transaction.put(
             get_key(VERSION_PREFIX, content.version, index), add_checksum(checksum)
         )

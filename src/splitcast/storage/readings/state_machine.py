@@ -5,7 +5,11 @@ from itertools import count
 import xxhash
 from msgspec.structs import replace
 
-from splitcast.storage.readings.appendices import merge_oldest_appendices, select_covered_layers
+from splitcast.storage.readings.appendices import (
+    MAX_POSTED_CHUNK_COUNT,
+    merge_oldest_appendices,
+    select_covered_layers,
+)
 from splitcast.storage.readings.chunk_write import ChunkWrite, split_into_layers
 from splitcast.storage.readings.chunks import Chunk, count_differences, create_tombstones
 from splitcast.storage.readings.layers import BARRIERS, Layer, can_expire, mark_layers
@@ -118,6 +122,7 @@ class StateMachine:
         layers_by_index = self._split_operation(operation, stamp)
         # The change of any other post would be no revision, and so need its chunks' own layers.
         may_append = not (earlier or is_legacy or operation.is_split)
+        may_append &= len(layers_by_index) <= MAX_POSTED_CHUNK_COUNT
         for index, new_layers in layers_by_index.items():
             covered_layers = (
                 select_covered_layers(records, index, new_layers, operation.aliases)
@@ -138,8 +143,7 @@ class StateMachine:
         if change and change.change_id not in request.change_ids:
             request = replace(request, change_ids=(*request.change_ids, change.change_id))
         result = self._commit_writes(writes, change, result, operation.time)
-        if layers_by_index:
-            merge_oldest_appendices(records, max(layers_by_index))
+        merge_oldest_appendices(records)
         if request_id and (writes or earlier):  # a request without rows leaves its key unused
             request = replace(request, operation_count=0 if is_legacy else operation.position + 1)
             records.write_request(request_id, request := request.add_result(result))
