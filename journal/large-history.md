@@ -106,7 +106,7 @@ A first start of 20,000 detectors therefore needs about 450 CPU seconds on this 
 What is left, in order of value:
 
 - The first start needs cheaper screening, or a first forecast from the last few days.
-- A post to an old chunk rewrites it. One a minute writes about 23 GB a day at 20,000 detectors.
+- A post to an old chunk rewrites it. One a minute writes about 23 GB a day at 20,000 detectors. [The review](bugs/history-review.md) removed that for corrections of neighboring times.
 - A deletion, and the background rebuild for a new detector, read the whole window from the store.
 - A backup of 2,000 detectors takes 33 s. Deflate runs at 51 MB/s on one core, which explains about two thirds of that. `site doctor` and a day's export take 3 to 4 s, and the dashboard's queries under 0.8 s.
 - Adding a detector 20 s after a new link, and 40 s after an import, took 26 s at 2,000 detectors, before and after blocks took their predecessors' columns. The cause was not found.

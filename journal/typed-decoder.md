@@ -16,4 +16,4 @@ A bare typed decode takes 0.17 ms. The rest is the shared validation and the bui
 remove them, but would have to repeat every rule, so it was not built. Caching the layout by the keys was rejected, since the layout also depends on the first rows, and it is only a fifth of the cost.
 
 `tests/ingest/test_native_format.py` compares both readers on random bodies, with odd cells. In 22,000 bodies they differed in one case: the table reader takes a `detector_id` column whose ids all
-look like dates for a date column, and refuses the post. The decoder accepts it. The test omits such ids.
+look like dates for a date column, and refuses the post. The decoder accepts it. [The review](bugs/history-review.md) fixed the table reader, and the test now has such an id.
