@@ -1,12 +1,10 @@
 """A storm, a lone drop and a declared closure, as the API of replicated sites shows them."""
 
-import time
-
 import numpy as np
 import pytest
 
 from splitcast.ingest.samples.timestamps import format_timestamp
-from tests.history.support import DAY_S, HOUR_S
+from tests.history.support import DAY_S, HOUR_S, MONDAY
 from tests.support.cluster import create_region, run_cluster, send_request, wait_until
 
 INTERVAL_S, USUAL_FLOW, USUAL_SPEED = 300, 275, 100
@@ -65,7 +63,8 @@ def wait_for_problem(cluster, code, severity):
 
 
 def test_forecasts_follow_a_storm_and_flag_a_lone_drop_and_a_closure(tmp_path):
-    end, own_ids = (int(time.time()) // DAY_S - 2) * DAY_S + 9 * HOUR_S, DETECTOR_IDS["a"]
+    # A Friday. On a site's first weekend, the same storm is flagged `undecided`.
+    end, own_ids = MONDAY + 4 * DAY_S + 9 * HOUR_S, DETECTOR_IDS["a"]
     with run_cluster(create_storm_region(tmp_path, end)) as cluster:
         wait_for_forecast(cluster, end, {})
         end = post_flows(cluster, end, [53, 53])

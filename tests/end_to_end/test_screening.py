@@ -1,10 +1,8 @@
-import time
-
 import numpy as np
 import pytest
 
 from splitcast.ingest.samples.timestamps import format_timestamp
-from tests.history.support import DAY_S, HOUR_S
+from tests.history.support import DAY_S, HOUR_S, MONDAY
 from tests.support.cluster import create_region, run_cluster, run_command, send_request, wait_until
 
 DETECTOR_IDS = [f"d{index}" for index in range(6)]
@@ -42,7 +40,7 @@ def test_wrong_unit_is_masked_across_a_restart_until_the_operator_confirms_it(tm
     write_topology(tmp_path)
     arguments = ("--topology", tmp_path, "--replay", "--interval", INTERVAL_S, "--history-days", 3)
     region = create_region(tmp_path / "region", *arguments)
-    directory, start = region / "sites" / "a", (int(time.time()) // DAY_S - 30) * DAY_S
+    directory, start = region / "sites" / "a", MONDAY
     change, end = start + 4 * DAY_S + HOUR_S, start + 10 * DAY_S + HOUR_S
     with run_cluster(region) as cluster:
         forecast = wait_until(lambda: cluster.get_forecast("a"))
