@@ -53,7 +53,7 @@ Each of the three savings is needed: with any one of them undone, the sum is ove
 
 
 With 300 neighbors, 68% of the inputs were fresh at both ends (59% on the hub's worst edge), and no promise was violated. The hub applied 5.0 batches a minute (4.7 at worst) and the leaves 3.5 (1.9).
-The cause of that asymmetry is not established. With a frame in 4 steps, half of the gradients need a frame of their own, and the outbox serves those last. The hub took 79 ms a step, since inputs expire and return in every step.
+The cause of that asymmetry was [frames that left without their gradient](bugs/wire-review.md). The hub took 79 ms a step, since inputs expire and return in every step.
 
 The simulator ran 1,300 random schedules, of which two failed for the causes below, and 73 on a star of 12 at the minimum budget, where all edges share batches.
 
