@@ -9,7 +9,8 @@ from msgspec import msgpack
 
 from splitcast.storage.common.checksums import add_checksum, verify_checksum
 from splitcast.storage.common.environment import Environment
-from splitcast.storage.replica_log.store import HEADER_KEY, MAP_SIZE, read_log
+from splitcast.storage.replica_log.record_store import MAP_SIZE
+from splitcast.storage.replica_log.store import HEADER_KEY, read_log
 from tests.compatibility.support import extract_fixture, move_replica
 from tests.support.cluster import (
     get_json,

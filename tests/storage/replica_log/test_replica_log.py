@@ -8,14 +8,15 @@ from contextlib import closing, suppress
 
 import pytest
 
-from splitcast.errors import StorageError
+from splitcast.errors import CorruptStoreError, StorageError
 from splitcast.replication.configuration import ConfigurationChange
 from splitcast.replication.log import Base, StoreMark, VoteRecord, Write, build_first_base
 from splitcast.replication.messages import Entry, Group, Standing, Step
-from splitcast.storage.replica_log import logged_steps
+from splitcast.storage.replica_log import logged_steps, record_store
 from splitcast.storage.replica_log import witness as witness_module
-from splitcast.storage.replica_log.store import ReplicaLogStore
+from splitcast.storage.replica_log.store import ReplicaLogStore, read_log
 from splitcast.storage.replica_log.witness import Witness
+from splitcast.storage.steps.step_log import LOG_FILE, LOG_MARKER_FILE, PAGE_SIZE, StepLog
 from verification.commands.faults import restore_image, save_image
 
 ADMITTED = VoteRecord(3, "r2", Standing.ADMITTED)
@@ -25,7 +26,9 @@ def list_entries(log):
     return [log.get_entry(index) for index in range(log.base.index + 1, log.last_index + 1)]
 
 
-def test_stored_log_equals_the_log_in_memory(tmp_path, monkeypatch):
+@pytest.mark.parametrize("log_capacity", [0, 24 * PAGE_SIZE, record_store.LOG_CAPACITY])
+def test_stored_log_equals_the_log_in_memory(tmp_path, monkeypatch, log_capacity):
+    monkeypatch.setattr(record_store, "LOG_CAPACITY", log_capacity)
     monkeypatch.setattr(logged_steps, "MAX_CHAIN_LENGTH", 5)
     generator = random.Random(0)
     with closing(ReplicaLogStore(tmp_path)) as store:
@@ -55,6 +58,72 @@ def test_stored_log_equals_the_log_in_memory(tmp_path, monkeypatch):
             )
             assert list_entries(stored) == list_entries(log)
     assert (tmp_path / "replication" / "data.mdb").stat().st_size < 400_000  # parts are deleted
+
+
+def append_entry(store, index):
+    """Its write spans several sectors, and also raises the vote's epoch to `index`."""
+    entry = Entry(index, bytes([index]) * 1500, step=Step(index, b"", (bytes([index]) * 1500,)))
+    store.write_log(Write(VoteRecord(index), Base(), index, [entry], index, 0, None))
+
+
+def read_last_index(state_directory):
+    log = read_log(state_directory)
+    assert log.vote.epoch == log.find_last_step().number == log.last_index
+    assert [entry.command[0] for entry in list_entries(log)] == list(range(1, log.last_index + 1))
+    return log.last_index
+
+
+def test_torn_write_is_dropped_whole_and_a_damaged_confirmed_one_is_reported(tmp_path):
+    log_path, marker_path = (tmp_path / "replication" / x for x in (LOG_FILE, LOG_MARKER_FILE))
+    with closing(ReplicaLogStore(tmp_path)) as store:
+        for index in range(1, 5):
+            append_entry(store, index)
+        previous, previous_marker = log_path.read_bytes(), marker_path.read_bytes()
+        append_entry(store, 5)
+    current, marker = log_path.read_bytes(), marker_path.read_bytes()
+    assert read_last_index(tmp_path) == 5
+    changed = [x for x in range(0, len(current), 512) if current[x:][:512] != previous[x:][:512]]
+    assert {offset // PAGE_SIZE for offset in changed} == {3}
+    for offset in changed:
+        log_path.write_bytes(current[:offset] + previous[offset:][:512] + current[offset + 512 :])
+        marker_path.write_bytes(marker)
+        with pytest.raises(CorruptStoreError, match="3 of 4 confirmed"):
+            read_log(tmp_path)
+        marker_path.write_bytes(previous_marker)
+        assert read_last_index(tmp_path) == 4
+    with closing(ReplicaLogStore(tmp_path)) as store:
+        for index in (5, 6):
+            append_entry(store, index)
+    assert read_last_index(tmp_path) == 6
+
+
+def test_failed_write_is_repeated_without_losing_the_logged_ones(tmp_path, monkeypatch):
+    with closing(ReplicaLogStore(tmp_path)) as store:
+        for index in range(1, 4):
+            append_entry(store, index)
+        with monkeypatch.context() as patch, pytest.raises(StorageError, match="incomplete"):
+            patch.setattr(os, "pwrite", lambda *arguments: 0)
+            append_entry(store, 4)
+        for index in (4, 5):
+            append_entry(store, index)
+    assert read_last_index(tmp_path) == 5
+
+
+def test_reader_starts_again_if_the_writer_has_reused_the_step_log(tmp_path, monkeypatch):
+    with closing(ReplicaLogStore(tmp_path)) as store:
+        for index in range(1, 4):
+            append_entry(store, index)
+
+        def write_before_reading(log, base):
+            monkeypatch.undo()
+            store._contents = None  # the next write goes to LMDB
+            for index in (4, 5):
+                append_entry(store, index)
+            return log.read_entries(base)
+
+        store._store._environment.unmap_pages = lambda: None  # a real reader has its own map
+        monkeypatch.setattr(StepLog, "read_entries", write_before_reading)
+        assert store.load_log().last_index == 5
 
 
 def test_only_the_witness_of_its_last_write_verifies_a_log(tmp_path, monkeypatch):
@@ -105,6 +174,7 @@ def test_log_that_root_creates_belongs_to_the_user_of_the_site(tmp_path):
 
 def write_to_damaged_log(state_directory):
     faulthandler.disable()
+    record_store.LOG_CAPACITY = 0  # every write reaches LMDB; this is a forked process
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     store, path = ReplicaLogStore(state_directory), state_directory / "replication/data.mdb"
     for index in range(1, 200, 20):

@@ -1,4 +1,4 @@
-"""The checksummed records of a replica's log store, as one transaction sees them."""
+"""The checksummed records of a replica's log store, as one reader sees them, and their changes."""
 
 from pathlib import Path
 from typing import TypeVar
@@ -16,13 +16,28 @@ def encode_key(prefix: bytes, number: int) -> bytes:
     return prefix + number.to_bytes(8, "big")
 
 
+class RecordChanges(dict[bytes, bytes]):
+    """The new value of each changed key. That of a deleted one is empty."""
+
+    def put_record(self, key: bytes, record: object) -> None:
+        self[key] = add_checksum(msgpack.encode(record))
+
+    def delete_record(self, key: bytes) -> None:
+        self[key] = b""
+
+
 class LogRecords:
-    def __init__(self, transaction: lmdb.Transaction, directory: Path) -> None:
-        self.transaction = transaction
+    def __init__(
+        self, transaction: lmdb.Transaction, logged_changes: RecordChanges, directory: Path
+    ) -> None:
+        """`logged_changes` take precedence over the content of `transaction`."""
+        self.transaction, self.logged_changes = transaction, logged_changes
         self._directory = directory
 
     def read_record(self, key: bytes, record_type: type[Record]) -> Record | None:
-        if (value := self.transaction.get(key)) is None:
+        changes = self.logged_changes
+        value = (changes[key] or None) if key in changes else self.transaction.get(key)
+        if value is None:
             return None
         return msgpack.decode(verify_checksum(value, self._directory), type=record_type)
 
@@ -31,19 +46,14 @@ class LogRecords:
             raise self.build_error(key)
         return record
 
-    def put_record(self, key: bytes, record: object) -> None:
-        self.transaction.put(key, add_checksum(msgpack.encode(record)))
-
-    def delete_record(self, key: bytes) -> None:
-        self.transaction.delete(key)
-
     def list_keys(self, prefix: bytes) -> list[bytes]:
-        cursor, keys = self.transaction.cursor(), []
+        cursor, changes = self.transaction.cursor(), self.logged_changes
+        keys = {key for key in changes if key.startswith(prefix)}
         is_found = cursor.set_range(prefix)
         while is_found and (key := bytes(cursor.key())).startswith(prefix):
-            keys.append(key)
+            keys.add(key)
             is_found = cursor.next()
-        return keys
+        return sorted(key for key in keys if changes.get(key) != b"")
 
     def list_numbers(self, prefix: bytes) -> list[int]:
         return [int.from_bytes(key[len(prefix) :]) for key in self.list_keys(prefix)]

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from splitcast.replication.messages import Step
 from splitcast.storage.common.deltas import PartsCoder
-from splitcast.storage.replica_log.log_records import LogRecords, encode_key
+from splitcast.storage.replica_log.log_records import LogRecords, RecordChanges, encode_key
 
 # A chain ends at this length, or when its differences are as large as its whole step. A start
 # decodes the chain, and the store holds up to two.
@@ -50,9 +50,9 @@ def read_steps(records: LogRecords) -> dict[int, Step]:
 
 
 class StepWriter:
-    """It is valid only while all of its transactions commit."""
+    """It is valid only while all of its changes are committed."""
 
-    def __init__(self, records: LogRecords) -> None:
+    def __init__(self, records: LogRecords, changes: RecordChanges) -> None:
         self._steps = _read_stored_steps(records)
         self._numbers = deque(records.list_numbers(DELTA_PREFIX))  # in the store, ascending
         self._coder, self._remaining_size = PartsCoder(), 0  # bytes that the chain may still take
@@ -60,17 +60,17 @@ class StepWriter:
         earlier_steps = _read_version_1_steps(records)
         for prefix in (VERSION_1_PART_PREFIX, VERSION_1_STEP_PREFIX):
             for key in records.list_keys(prefix):
-                records.delete_record(key)
-        self.replace_steps(records, self._steps, earlier_steps.items())
+                changes.delete_record(key)
+        self.replace_steps(changes, self._steps, earlier_steps.items())
 
     def replace_steps(
         self,
-        records: LogRecords,
+        changes: RecordChanges,
         kept_indexes: Container[int],
         new_steps: Iterable[tuple[int, Step]],
     ) -> None:
         for index in [index for index in self._steps if index not in kept_indexes]:
-            records.delete_record(encode_key(STEP_PREFIX, index))
+            changes.delete_record(encode_key(STEP_PREFIX, index))
             del self._steps[index]
         for index, step in new_steps:
             number = self._next_number
@@ -82,17 +82,17 @@ class StepWriter:
                 self._remaining_size = 2 * sum(map(len, parts))
             encoded = self._coder.encode_parts(parts)
             self._remaining_size -= sum(map(len, encoded))
-            records.put_record(encode_key(DELTA_PREFIX, number), encoded)
+            changes.put_record(encode_key(DELTA_PREFIX, number), encoded)
             head = Step(step.number, () if forecast else step.forecast, ())
             stored = _StoredStep(head, self._first_number, number, len(forecast))
-            records.put_record(encode_key(STEP_PREFIX, index), stored)
+            changes.put_record(encode_key(STEP_PREFIX, index), stored)
             self._steps[index], self._next_number = stored, number + 1
             self._numbers.append(number)
         first_needed = min(
             (x.first_number for x in self._steps.values()), default=self._next_number
         )
         while self._numbers and self._numbers[0] < first_needed:
-            records.delete_record(encode_key(DELTA_PREFIX, self._numbers.popleft()))
+            changes.delete_record(encode_key(DELTA_PREFIX, self._numbers.popleft()))
 
 
 def _read_stored_steps(records: LogRecords) -> dict[int, _StoredStep]:

@@ -1,15 +1,16 @@
-"""A replica's durable log. One LMDB database holds records that are told apart by key prefix:
+"""A replica's durable log. One `RecordStore` holds records that are told apart by key prefix:
 
 b           the log's base, without its configuration
 c           the base's configuration
 e INDEX     an entry, without its step
 h           the format version, the vote, the commit index, the stores' mark, the seal, and the
             number of the write for the witness
+l           the base of the step log (see `record_store.py`)
 
 `logged_steps.py` has the records of the steps. Version 1 had the base in `h`, the mark and
 whole shared files in a record `a`, and the change time of the seal's file as the seal. Version 2
-had a record `o` and no write number. Version 3 differs only in the operations of its entries.
-The first write migrates each.
+had a record `o` and no write number. Version 3 had no step log, and other operations in its
+entries. The first write migrates each.
 """
 
 import os
@@ -17,7 +18,7 @@ import secrets
 from contextlib import closing, suppress
 from itertools import chain
 from pathlib import Path
-from typing import NamedTuple, cast
+from typing import NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -27,17 +28,15 @@ from splitcast.replication.configuration import Configuration
 from splitcast.replication.log import Base, Log, StoreMark, VoteRecord, Write
 from splitcast.replication.messages import Entry, Standing
 from splitcast.settings.replica_settings import LOG_DIRECTORY
-from splitcast.storage.common.environment import DATA_FILE, Environment
 from splitcast.storage.common.seal import read_seal
-from splitcast.storage.common.structure import read_meta_page, verify_cached_pages
-from splitcast.storage.replica_log.log_records import LogRecords, encode_key
+from splitcast.storage.replica_log.log_records import LogRecords, RecordChanges, encode_key
 from splitcast.storage.replica_log.logged_steps import StepWriter, read_steps
+from splitcast.storage.replica_log.record_store import RecordStore
 from splitcast.storage.replica_log.witness import Witness
 from splitcast.system.files import replace_file
 
 FORMAT_VERSION = 4
 SEAL_FILE = "seal"
-MAP_SIZE = 4 << 30
 APPLIED_KEY, BASE_KEY, CONFIGURATION_KEY, HEADER_KEY, ORPHANS_KEY = b"a", b"b", b"c", b"h", b"o"
 ENTRY_PREFIX = b"e"
 
@@ -73,7 +72,7 @@ class ReplicaLogStore:
         # An unconfirmed log continues from a number that no other image of its disk has.
         self._write_number = secrets.randbits(62)
         self._directory = state_directory / LOG_DIRECTORY
-        self._environment = Environment(self._directory, MAP_SIZE)
+        self._store = RecordStore(self._directory)
         self._contents: _Contents | None = None
         self._seal_path = self._directory / SEAL_FILE
         if not self._seal_path.exists():
@@ -82,8 +81,7 @@ class ReplicaLogStore:
 
     def load_log(self) -> Log:
         """The standing is at most ADMITTED without the witness, and SUSPECT in a copy."""
-        with self._environment.begin_read() as transaction:
-            records = LogRecords(transaction, self._directory)
+        with self._store.begin_read() as records:
             (header, base), steps = self._read_header(records), read_steps(records)
             entries = [
                 replace(
@@ -107,17 +105,14 @@ class ReplicaLogStore:
         return log
 
     def read_version_1_files(self) -> dict[str, tuple[int, bytes]]:
-        with self._environment.begin_read() as transaction:
-            record = LogRecords(transaction, self._directory).read_record(
-                APPLIED_KEY, _Version1Files
-            )
+        with self._store.begin_read() as records:
+            record = records.read_record(APPLIED_KEY, _Version1Files)
         return record.files if record else {}
 
     def reset_log(self, vote: VoteRecord, base: Base, mark: StoreMark) -> None:
         self.write_log(Write(vote, base, base.index + 1, [], 0, base.index, mark))
 
     def write_log(self, write: Write) -> None:
-        """Each LMDB call hands the GIL to the serving thread and back, so this makes few."""
         write_number = self._write_number + 1
         values: dict[bytes, object] = {
             HEADER_KEY: _Header(
@@ -134,49 +129,39 @@ class ReplicaLogStore:
         indexes = range(write.base.index + 1, write.first_index + len(write.entries))
         kept_indexes = range(max(indexes.start, write.step_index), write.first_index)
         contents, self._contents = self._contents, None  # unknown after a failed commit
-        with self._environment.begin_write() as transaction:
-            self._verify_pages()
-            records = LogRecords(transaction, self._directory)
-            if contents is None:
-                contents = _Contents({}, self._read_indexes(records), StepWriter(records))
-                records.delete_record(APPLIED_KEY)
-                records.delete_record(ORPHANS_KEY)
-            for key, value in values.items():
-                if value != contents.values.get(key):
-                    records.put_record(key, value)
-            start, stop = contents.indexes.start, contents.indexes.stop
-            dropped = range(start, min(stop, indexes.start)), range(max(start, indexes.stop), stop)
-            for index in chain(*dropped):
-                records.delete_record(encode_key(ENTRY_PREFIX, index))
-            entries = list(enumerate(write.entries, write.first_index))
-            for index, entry in entries:
-                records.put_record(encode_key(ENTRY_PREFIX, index), replace(entry, step=None))
-            new_steps = ((index, entry.step) for index, entry in entries if entry.step)
-            contents.steps.replace_steps(records, kept_indexes, new_steps)
-        self._contents, self._write_number = (
-            _Contents(values, indexes, contents.steps),
-            write_number,
-        )
+        changes = RecordChanges()
+        if contents is None:
+            with self._store.begin_recovery() as records:
+                contents = _Contents({}, self._read_indexes(records), StepWriter(records, changes))
+            changes.delete_record(APPLIED_KEY)
+            changes.delete_record(ORPHANS_KEY)
+        for key, value in values.items():
+            if value != contents.values.get(key):
+                changes.put_record(key, value)
+        start, stop = contents.indexes.start, contents.indexes.stop
+        dropped = range(start, min(stop, indexes.start)), range(max(start, indexes.stop), stop)
+        for index in chain(*dropped):
+            changes.delete_record(encode_key(ENTRY_PREFIX, index))
+        entries = list(enumerate(write.entries, write.first_index))
+        for index, entry in entries:
+            changes.put_record(encode_key(ENTRY_PREFIX, index), replace(entry, step=None))
+        new_steps = ((index, entry.step) for index, entry in entries if entry.step)
+        contents.steps.replace_steps(changes, kept_indexes, new_steps)
+        self._store.commit_changes(changes)
+        self._contents = _Contents(values, indexes, contents.steps)
+        self._write_number = write_number
         if self._witness:
             self._witness.record_write(write_number)
-        if contents.values and write.mark != cast(_Header, contents.values[HEADER_KEY]).mark:
-            self._environment.unmap_pages()
 
     def close(self) -> None:
         """Under sudo, the site's user gets the stores that a command has created."""
-        self._environment.close()
+        self._store.close()
         state_directory = self._directory.parent
         if os.geteuid() == 0 and (owner := state_directory.parent.stat()).st_uid:
             for path in (state_directory, *state_directory.rglob("*")):
                 with suppress(FileNotFoundError):
                     if path.lstat().st_uid == 0:
                         os.lchown(path, owner.st_uid, owner.st_gid)
-
-    def _verify_pages(self) -> None:
-        """LMDB would end the process at a page that has been damaged since the last write."""
-        self._environment.check_data_path()
-        with (self._directory / DATA_FILE).open("rb") as file:
-            verify_cached_pages(file.fileno(), read_meta_page(file.fileno(), MAP_SIZE))
 
     def _read_header(self, records: LogRecords) -> tuple[_Header, Base]:
         header = records.read_record(HEADER_KEY, _Header) or _Header(FORMAT_VERSION)
