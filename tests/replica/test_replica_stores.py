@@ -3,12 +3,18 @@ from contextlib import ExitStack, closing
 import pytest
 from msgspec import msgpack
 
-from splitcast.engine.checkpoint import AuditRecord, Checkpoint
+from splitcast.engine.checkpoint import AuditRecord, Checkpoint, PackedArray
 from splitcast.errors import CorruptStoreError
-from splitcast.replica.commands import RecordAudit, encode_checkpoint
+from splitcast.replica.commands import (
+    CheckpointEncoder,
+    RecordAudit,
+    decode_checkpoint,
+    encode_checkpoint,
+)
 from splitcast.replica.stores import TRANSFER_DIRECTORY, StoreAccess
 from splitcast.replication.applier import ApplyEntries, InstallSnapshot
 from splitcast.replication.messages import Entry, Step
+from splitcast.storage.common.deltas import PartsCoder
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.storage.steps.checkpoints import BASE_KEY, CheckpointStore
 
@@ -29,6 +35,19 @@ def build_entry(number, has_step=True):
     parts = encode_checkpoint(Checkpoint(step=number, update_count=number, **fields))
     command = msgpack.encode(RecordAudit(AuditRecord(number, number, 1, 0, [], [])))
     return Entry(1, command, step=Step(number, b"", parts) if has_step else None)
+
+
+def test_array_that_comes_and_goes_does_not_resend_the_others():
+    """A large site has one while its blocks switch to new serving weights."""
+    blocks = {f"block{x}": PackedArray("|u1", (1000,), bytes([x]) * 1000) for x in range(20)}
+    switching = {"switched_count": PackedArray("|u1", (1,), b"1")} | blocks
+    encoder, decoder, sizes = CheckpointEncoder(), PartsCoder(), []
+    fields = {"step": 1, "update_count": 1, "model_id": 1, "region_time": 0, "wall_time": 0}
+    for arrays in (blocks, switching, switching, blocks):
+        changes = encoder.encode_changes(checkpoint := Checkpoint(model_state=arrays, **fields))
+        assert decode_checkpoint(Step(1, b"", decoder.decode_parts(changes))) == checkpoint
+        sizes.append(sum(map(len, changes)))
+    assert sizes[0] > 20_000 and max(sizes[1:]) < 1000
 
 
 def test_mark_covers_the_audit_records_of_entries_that_have_lost_their_steps(open_stores):

@@ -5,9 +5,10 @@ import secrets
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
-from splitcast.engine.checkpoint import AuditRecord, Checkpoint
+from splitcast.engine.checkpoint import AuditRecord, Checkpoint, PackedArray
 from splitcast.errors import InputError
 from splitcast.replication.messages import Step
+from splitcast.storage.common.deltas import PartsCoder
 from splitcast.storage.readings.operations import Operation, OperationResult, encode_operation
 
 
@@ -82,6 +83,24 @@ def encode_checkpoint(checkpoint: Checkpoint) -> tuple[bytes, ...]:
     shapes = {name: replace(array, data=b"") for name, array in arrays.items()}
     header = msgpack.encode(replace(checkpoint, model_state=shapes))
     return header, *(array.data for array in arrays.values())
+
+
+class CheckpointEncoder:
+    """Codes each checkpoint as its changes, for a `PartsCoder` that sees all of them in order.
+
+    Every coder on a step's path compares the parts by index. So an array keeps its index, and a new
+    one comes last; otherwise all arrays behind it would be sent and logged whole.
+    """
+
+    def __init__(self) -> None:
+        self._coder = PartsCoder()
+        self._arrays: dict[str, PackedArray] = {}
+
+    def encode_changes(self, checkpoint: Checkpoint) -> tuple[bytes, ...]:
+        arrays = checkpoint.model_state
+        self._arrays = {name: arrays[name] for name in self._arrays if name in arrays} | arrays
+        parts = encode_checkpoint(replace(checkpoint, model_state=self._arrays))
+        return self._coder.encode_parts(parts)
 
 
 def decode_checkpoint(step: Step) -> Checkpoint:

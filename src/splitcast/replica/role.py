@@ -15,18 +15,17 @@ from splitcast.ipc.channel import Channel
 from splitcast.ipc.publication import Publication, PublicationEncoder, encode_publication
 from splitcast.ipc.shared_record import SharedRecord
 from splitcast.replica.commands import (
+    CheckpointEncoder,
     RecordAudit,
     RecordLoss,
     create_command_id,
     decode_checkpoint,
-    encode_checkpoint,
 )
 from splitcast.replica.replica import TRAINER_LEASE, Replica, RoleListener
 from splitcast.replication.messages import Step
 from splitcast.schema.forecast import Forecast
 from splitcast.settings.site_configuration import SiteConfiguration
 from splitcast.storage.common.changed_parts import ChangedPartsCoder
-from splitcast.storage.common.deltas import PartsCoder
 from splitcast.storage.readings.loss_report import LOSS_FILE
 from splitcast.storage.steps.checkpoints import CheckpointStore
 from splitcast.system.clocks import read_monotonic
@@ -63,7 +62,7 @@ class ReplicaRole(RoleListener):
         self._loss_lock = threading.Lock()
         self._isolation = 0, False  # as last reported, with the epoch
         self._encoder = PublicationEncoder()
-        self._checkpoint_coder = PartsCoder()  # `Replica.commit_step` has its decoder
+        self._checkpoint_encoder = CheckpointEncoder()  # `Replica.commit_step` has its decoder
         self._publication_coder = ChangedPartsCoder()
         self._saved_forecast_coder = ChangedPartsCoder()
 
@@ -128,7 +127,7 @@ class ReplicaRole(RoleListener):
         checkpoint = steps[-1].checkpoint
         fallback = self._runtime.engine.get_pending_fallback()
         forecast = self._encoder.encode_saved_publication(fallback, checkpoint)
-        changes = self._checkpoint_coder.encode_parts(encode_checkpoint(checkpoint))
+        changes = self._checkpoint_encoder.encode_changes(checkpoint)
         step = Step(checkpoint.step, self._saved_forecast_coder.encode_parts(forecast), changes)
         *earlier_records, record = (item.audit_record for item in steps)
         command = msgpack.encode(RecordAudit(record, earlier_records))
