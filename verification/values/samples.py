@@ -23,7 +23,8 @@ from verification.threads import run_threads
 
 SAMPLE_PERIOD_S = 0.4
 DAY_S = 86_400
-TRAINING_ARRAYS = ("weights", "counters")  # they change in every step, and no forecast uses them
+# Of each quantity and block. They change in every step, and no forecast uses them.
+TRAINING_ARRAYS = ("weights", "counters")
 # Probe readings of this age are stored, but lie before the model's window.
 PROBE_AGE_S = 60 * DAY_S
 
@@ -75,7 +76,7 @@ class DiskSampler:
                 for block in store.read_blocks(start, changed_after)
             ]
         state = checkpoint.model_state
-        serving_state = {name: state[name] for name in state if name not in TRAINING_ARRAYS}
+        serving_state = {x: state[x] for x in state if x.split(".")[-1] not in TRAINING_ARRAYS}
         model_state = None if serving_state == self._serving_state else state
         self._serving_state, self._version = serving_state, version
         identity = self._site.site_id, self._site.replica_number
