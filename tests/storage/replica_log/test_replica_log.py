@@ -12,11 +12,11 @@ from splitcast.errors import CorruptStoreError, StorageError
 from splitcast.replication.configuration import ConfigurationChange
 from splitcast.replication.log import Base, StoreMark, VoteRecord, Write, build_first_base
 from splitcast.replication.messages import Entry, Group, Standing, Step
+from splitcast.storage.common.step_log import LOG_FILE, LOG_MARKER_FILE, PAGE_SIZE, StepLog
 from splitcast.storage.replica_log import logged_steps, record_store
 from splitcast.storage.replica_log import witness as witness_module
 from splitcast.storage.replica_log.store import ReplicaLogStore, read_log
 from splitcast.storage.replica_log.witness import Witness
-from splitcast.storage.steps.step_log import LOG_FILE, LOG_MARKER_FILE, PAGE_SIZE, StepLog
 from verification.commands.faults import restore_image, save_image
 
 ADMITTED = VoteRecord(3, "r2", Standing.ADMITTED)

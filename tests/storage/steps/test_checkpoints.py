@@ -15,13 +15,13 @@ from splitcast.engine.checkpoint import PendingStep, Provenance, SavedState, pac
 from splitcast.errors import CorruptStoreError, StorageError, StoreRemovedError
 from splitcast.schema.array_updates import add_change, freeze_array
 from splitcast.storage.common.checksums import compute_checksum
+from splitcast.storage.common.step_log import LOG_FILE, LOG_MARKER_FILE, PAGE_SIZE
 from splitcast.storage.steps import checkpoints
 from splitcast.storage.steps.checkpoints import (
     MIN_LOG_CAPACITY,
     CheckpointStore,
     initialize_checkpoints,
 )
-from splitcast.storage.steps.step_log import LOG_FILE, LOG_MARKER_FILE, PAGE_SIZE
 from tests.support.corruption import build_step
 
 

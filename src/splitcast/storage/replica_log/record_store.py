@@ -13,9 +13,9 @@ import lmdb
 
 from splitcast.storage.common.checksums import add_checksum, verify_checksum
 from splitcast.storage.common.environment import DATA_FILE, Environment
+from splitcast.storage.common.step_log import BASE_SIZE, FORMAT_VERSION, LogEntry, StepLog
 from splitcast.storage.common.structure import read_meta_page, verify_cached_pages
 from splitcast.storage.replica_log.log_records import LogRecords, RecordChanges
-from splitcast.storage.steps.step_log import BASE_SIZE, FORMAT_VERSION, LogEntry, StepLog
 
 MAP_SIZE = 4 << 30
 LOG_CAPACITY = 4 << 20  # bytes

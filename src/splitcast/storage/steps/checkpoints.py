@@ -33,7 +33,7 @@ from splitcast.storage.common.checksums import add_checksum, verify_checksum
 from splitcast.storage.common.deltas import MIN_PATCHED_SIZE, decode_patch, encode_patch
 from splitcast.storage.common.environment import DATA_FILE, Environment
 from splitcast.storage.common.legacy_deltas import DeltaDecoder
-from splitcast.storage.steps.step_log import (
+from splitcast.storage.common.step_log import (
     BASE_SIZE,
     FORMAT_VERSION,
     MAX_ENTRY_COUNT,

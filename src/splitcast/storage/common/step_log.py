@@ -1,4 +1,4 @@
-"""The steps since the checkpoint store's last LMDB commit, saved with one flush instead of two.
+"""The steps since a store's last LMDB commit, saved with one flush instead of two.
 
 Each entry holds the records that its step changed, and starts at a new page, so a torn write leaves
 the earlier ones. The entries follow one LMDB commit, their base. A marker tells a damaged entry
@@ -45,7 +45,7 @@ class LogEntry(Struct, array_like=True):
 
 
 class StepLog:
-    """The file with the steps that were saved since the checkpoint store's last LMDB commit.
+    """The file with the steps that were saved since the last LMDB commit of the store beside it.
 
     One thread of one process may write, while any may read.
     """
