@@ -7,6 +7,7 @@ An independent review of [the history of 20,000 detectors](../large-history.md) 
 | Fault | Cause | Fix |
 |---|---|---|
 | The worker of a very small site failed at every start, such as one detector with 7 days of 15-minute readings. | No array had 4,096 bytes, so the data file was empty, which `mmap` rejects with a `ValueError`. | A data file has at least one page. |
+| The worker failed if an import, or over 32 posts, arrived while none of its blocks was loaded: during a large site's first start, or a small site's change of detectors. | The columns of no blocks were an empty float array, which NumPy rejects as indexes. A stress test with threads found it. | Without blocks, no chunk is read. |
 | During a large site's first start, `/v1/series` answered 200 without the stored readings, and the warning `no_readings` advised an import. | A block that is not loaded reads like one without readings. | `/v1/series` answers 503, and the feed is judged once all blocks are loaded. |
 | After `site delete` of one detector's recent readings, every post rewrote its chunk, for up to 32 intervals. At 20,000 detectors that is the overload that appendices were built against. | A deletion leaves a layer of barriers, which was taken for parts. | Only real parts prevent an appendix. |
 | The table reader refused a post whose detector ids look like dates, which the typed decoder accepts. | It searched all columns for dates. | It skips a detector column that has a known id. |

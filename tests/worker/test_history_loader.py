@@ -7,7 +7,7 @@ import pytest
 
 from splitcast.history.site_history import SiteHistory
 from splitcast.schema.readings import ReadingBlock
-from splitcast.storage.readings.changes import run_operations
+from splitcast.storage.readings.changes import ChangePlanner, run_operations
 from splitcast.storage.readings.operations import StoreReadings
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.worker.history_loader import HistoryLoader
@@ -84,3 +84,12 @@ def test_retention_deletes_nothing_until_stored_readings_confirm_the_clock(tmp_p
         store.write_block(create_block(range(later, later + 43_200, 30), flow=3), imported=False)
         run_retention(later + 43_200)
         assert (read_old_cells(), store.list_changes()) == ({}, [])
+
+
+def test_import_before_the_first_block_is_loaded_reaches_the_history(store):
+    loader = HistoryLoader(store, SiteHistory(create_parameters(), ("a",)))
+    operations = ChangePlanner(store, 1).plan_import([create_block([0], "a", flow=5)], "")
+    run_operations(store.apply_operation, operations)
+    loader.load_changes()
+    loader.update_blocks()
+    assert loader.history.latest_timestamp == START

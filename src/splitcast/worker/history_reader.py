@@ -42,6 +42,8 @@ def read_spans(
     store: ReadingStore, blocks: Sequence[History], indexes: Iterable[int], times: range
 ) -> Iterator[tuple[range, list[ReadingBlock]]]:
     """Yield consecutive times of the chunks `indexes`, with all readings of each of `blocks`."""
+    if not blocks:  # as at a large site's first start
+        return
     block_keys = [(*block.detector_ids, *block.aliases) for block in blocks]
     keys = [key for own_keys in block_keys for key in own_keys]
     bounds = list(pairwise(accumulate(map(len, block_keys), initial=0)))
