@@ -130,6 +130,16 @@ def test_level_that_lasts_a_day_is_followed_and_stays_flagged():
     assert [item.detector_id for item in list_suspects(history, fleet.end)] == ["d2"]
 
 
+def test_change_that_recurs_daily_is_followed_from_its_second_day():
+    fleet = Fleet(is_faulty=True, end=END + DAY_S)
+    for start in (ONSET, ONSET + DAY_S):
+        fleet.scale_readings(2, 0.5, start, start + 6 * HOUR_S)  # a work zone
+    is_masked = np.isnan(read_all_means(fleet, fleet.load_history())[:, 2])
+    assert is_masked[fleet.times >= ONSET].any()
+    # The first reading may be a spike.
+    assert not is_masked[fleet.times > ONSET + DAY_S].any()
+
+
 @pytest.mark.parametrize("kind", ["confirmed_level", "event"])
 def test_annotation_ends_the_doubt(kind):
     fleet = Fleet(is_faulty=True)

@@ -85,6 +85,8 @@ def summarize_day(values: Floats, causes: Causes, speeds: Floats, ceiling: Float
     """Return the Statistics [field, hour, D] of a whole day. Arrays are [row, D]."""
     rows_per_hour = len(values) // HOURS
     ones = np.ones(rows_per_hour, np.float32)
+    # A doubted level may be real. The quantiles over the days ignore one that does not recur.
+    causes = causes * (causes != np.uint8(Cause.IMPROBABLE))
 
     def sum_hours(terms: Floats | Booleans) -> Floats:
         totals: Floats = ones @ terms.astype(np.float32, copy=False).reshape(HOURS, len(ones), -1)
