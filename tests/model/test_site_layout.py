@@ -5,7 +5,8 @@ import pytest
 from msgspec.structs import astuple, replace
 
 from splitcast.model.edge_layout import SLOT_COUNT, compute_edge_slots
-from splitcast.model.road_graph import partition_detectors
+from splitcast.model.road_graph import DIRECTIONS, partition_detectors
+from splitcast.region.blocks import MAX_BLOCK_SIZE
 from splitcast.region.topology import extract_site_manifests
 from tests.model.support import create_hub_manifest, create_layout, create_manifest
 
@@ -72,3 +73,16 @@ def test_each_neighbor_of_a_hub_is_attended_to_by_a_few_blocks_that_include_the_
         ]
         assert len(blocks) <= 3
         assert any(linked_id in block.detector_ids for block in blocks)
+
+
+def test_large_site_has_arrays_of_linear_size():
+    def count_values(layout):
+        closeness_count = sum(block.compute_closeness().size for block in layout.blocks)
+        return closeness_count, sum(chunk.membership.size for chunk in layout.chunks)
+
+    small, large = (create_layout(create_manifest({"a": n, "b": 9}), "a") for n in (500, 2000))
+    assert max(map(len, large.block_columns)) <= MAX_BLOCK_SIZE
+    assert np.concatenate(large.block_columns)[large.joined_indexes].tolist() == list(range(2000))
+    closeness_count, membership_count = count_values(large)
+    assert closeness_count <= len(DIRECTIONS) * (MAX_BLOCK_SIZE + SLOT_COUNT) * 2000
+    assert membership_count <= 4.1 * count_values(small)[1]

@@ -128,7 +128,8 @@ class HistoryLoader:
     def load_recent_writes(self) -> bool:
         """Add the recent readings that were posted to this process, unless that needs a wait.
 
-        Return whether the history now has the last write of this process.
+        Return whether the history now has the last write of this process. A block is screened once
+        for all waiting writes, so the cost per post falls when the posts queue.
         """
         if not self._locks.recent.acquire(timeout=RECENT_TIMEOUT_S):
             return False
@@ -137,9 +138,18 @@ class HistoryLoader:
             # Otherwise an older value may still replace one of these, so a pass must repeat them.
             is_final = is_locked and not any(state.pending for state in self._states.values())
             written_version = self._store.written_version
+            parts: defaultdict[History, list[ReadingBlock]] = defaultdict(list)
+            versions = []
             for version in range(self._recent_version + 1, written_version + 1):
                 self._recent_version = version
-                if (write := self._store.get_write(version)) and self._add_if_recent(write):
+                if (write := self._store.get_write(version)) and self._collect_recent(write, parts):
+                    versions.append(version)
+            added = [
+                block.try_add_readings(merge_blocks(items), RECENT_TIMEOUT_S)
+                for block, items in parts.items()
+            ]
+            if all(added):
+                for version in versions:
                     self._applied_version = version
                     if is_final and self._loaded_version == version - 1:
                         self._loaded_version = version
@@ -279,16 +289,22 @@ class HistoryLoader:
         before = max(newest - day_count * DAY_S, 0)
         return planner.plan_retention(before, newest, planner.measure_recent_gaps(newest))
 
-    def _add_if_recent(self, write: ReadingBlock) -> bool:
+    def _collect_recent(
+        self, write: ReadingBlock, recent_parts: defaultdict[History, list[ReadingBlock]]
+    ) -> bool:
+        """Add the recent parts of `write` to `recent_parts`. Return whether it has no other."""
         timestamps = write.timestamps
         if timestamps.item(-1) >= get_loadable_end() or len(timestamps) > MAX_RECENT_ROW_COUNT:
             return False
         parts, is_complete = list(self.history.split_readings(write)), True
         max_age_s = MAX_RECENT_AGE_S if len(parts) > MAX_LATE_BLOCK_COUNT else MAX_LATE_AGE_S
         for block, part in parts:
-            if block.is_loaded:  # any other block will get it from the store
-                is_recent = timestamps.item(0) >= (block.latest_timestamp or 0) - max_age_s
-                is_complete &= is_recent and block.try_add_readings(part, RECENT_TIMEOUT_S)
+            if not block.is_loaded:  # it will get the part from the store
+                continue
+            if timestamps.item(0) >= (block.latest_timestamp or 0) - max_age_s:
+                recent_parts[block].append(part)
+            else:
+                is_complete = False
         return is_complete
 
     def _read_changes(

@@ -1,4 +1,4 @@
-"""A block without readings serves nothing, so it is loaded before old changes are screened."""
+"""The order in which a large site screens its blocks, and how often."""
 
 from contextlib import closing
 
@@ -28,4 +28,15 @@ def test_restart_loads_all_blocks_before_it_screens_old_changes(tmp_path, monkey
         site.follow_store()
         assert set(unloaded_counts) == {0}
         history.set_links(LINKS)
+        site.check_history()
+
+
+def test_queued_posts_are_screened_once_per_block(tmp_path):
+    with closing(ReadingStore(tmp_path, INTERVAL_S)) as store:
+        site = Site(store)
+        row, versions = site.row_count, site.list_versions()
+        for detector_id in (*DETECTOR_IDS, DETECTOR_IDS[0]):  # the last one overwrites a reading
+            site.post_readings([row], [detector_id])
+        assert site.loader.load_recent_writes()
+        assert site.list_versions() == [version + 1 for version in versions]
         site.check_history()
