@@ -1,10 +1,13 @@
 """The order in which a large site screens its blocks, and how often."""
 
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from types import SimpleNamespace
 
 from splitcast.history.history import History
 from splitcast.history.site_history import SiteHistory
 from splitcast.storage.readings.store import ReadingStore
+from splitcast.system import foreground
 from splitcast.worker import history_loader
 from tests.worker.test_history_blocks import DETECTOR_IDS, INTERVAL_S, LINKS, PARTITION, Site
 
@@ -39,4 +42,28 @@ def test_queued_posts_are_screened_once_per_block(tmp_path):
             site.post_readings([row], [detector_id])
         assert site.loader.load_recent_writes()
         assert site.list_versions() == [version + 1 for version in versions]
+        site.check_history()
+
+
+def test_old_correction_pauses_for_a_step_and_a_recent_post_does_not(tmp_path, monkeypatch):
+    pauses = []
+    clock = SimpleNamespace(monotonic=lambda: sum(pauses), sleep=pauses.append)
+    monkeypatch.setattr(foreground, "time", clock)
+    with closing(ReadingStore(tmp_path, INTERVAL_S)) as store, ThreadPoolExecutor(1) as executor:
+        site = Site(store)
+
+        def measure_pause_s(row, run):
+            pauses.clear()
+            site.post_readings([row], "a")
+            run(site.loader.load_changes)
+            return sum(pauses)
+
+        def run_on_other_thread(function):
+            executor.submit(function).result()
+
+        assert measure_pause_s(9, run_on_other_thread) == 0
+        with foreground.run_in_foreground():
+            assert measure_pause_s(site.row_count, run_on_other_thread) == 0
+            assert measure_pause_s(10, run_on_other_thread) >= foreground.MAX_PAUSE_S
+            assert measure_pause_s(11, lambda function: function()) == 0
         site.check_history()

@@ -23,6 +23,7 @@ from splitcast.schema.arrays import (
 from splitcast.schema.quantities import Quantity
 from splitcast.schema.region_parameters import RegionParameters
 from splitcast.schema.time_grid import DAY_S, HOUR_S, TimeGrid
+from splitcast.system.foreground import yield_to_foreground
 
 MAX_COVARIATE = 250.0  # above any speed or occupancy; 255 is a common error code
 MAX_COVARIATE_FLOW = 30_000.0  # above any hourly count, and within the range of float16
@@ -197,6 +198,8 @@ class ScreenedReadings:
         self.hour_means.advance_to(latest_row // self.grid.rows_per_bin + self._hour_bins - 1)
         block_rows = max(2 * self._run_rows, BLOCK_SIZE // self._width)
         for row in range(max(start, latest_row + 1 - self.window_rows), stop, block_rows):
+            if stop - row > 2 * block_rows:
+                yield_to_foreground()
             self._write_means(row, min(row + block_rows, stop))
             if self.target in self.means:
                 self._write_hour_means(row, min(row + block_rows, stop))

@@ -37,6 +37,7 @@ from splitcast.settings.annotations import (
 )
 from splitcast.storage.readings.store import RESTORED_SCREENING_FILE, ReadingStore
 from splitcast.system.files import PRIVATE_MODE, replace_file
+from splitcast.system.foreground import yield_to_foreground
 
 SCREENING_FILE = "screening.msgpack"
 SCREENING_VERSION = 7  # raise it, with a migration, when a rule or the snapshot's layout changes
@@ -120,6 +121,7 @@ class ScreeningFile:
     def _encode_entries(self, blocks: Sequence[History]) -> Iterator[bytes]:
         yield MAGIC
         for block in blocks:
+            yield_to_foreground()
             if snapshot := block.export_snapshot(includes_saved=True):
                 encoded_ids = msgpack.encode(block.detector_ids)
                 yield ENTRY_HEADER.pack(len(encoded_ids), CHECKSUM_SIZE + len(snapshot))

@@ -10,6 +10,7 @@ from typing import Protocol
 from splitcast.ipc.publication import Publication
 from splitcast.settings.site_configuration import SiteConfiguration
 from splitcast.system.clocks import read_monotonic
+from splitcast.system.foreground import run_in_foreground
 from splitcast.transport.network import PeerNetwork
 from splitcast.worker.fencing import Fence
 from splitcast.worker.monitors.site_monitor import SiteMonitor
@@ -121,11 +122,13 @@ class StepLoop:
             self._follow_configuration()
             try:
                 if self.policy.prepare_step():
-                    runtime.run_step()
+                    with run_in_foreground():
+                        runtime.run_step()
             except TrainingEndedError:
                 pass
         if now >= step_time or now >= publisher.refresh_time:
             self.publish_forecast()
 
     def publish_forecast(self) -> None:
-        self.policy.share_publication(self._publisher.publish_state())
+        with run_in_foreground():
+            self.policy.share_publication(self._publisher.publish_state())

@@ -56,6 +56,7 @@ from splitcast.history.screening.state import ScreeningState, create_empty_state
 from splitcast.schema.arrays import Booleans, Floats, Integers, compute_quantiles, fill_forward
 from splitcast.schema.quantities import Quantity
 from splitcast.schema.time_grid import DAY_S, HOUR_S, SATURDAY, TimeGrid
+from splitcast.system.foreground import yield_to_foreground
 
 CHECKPOINT_ROWS = 16  # a reading that is later than this is screened from the start of its day
 BLOCK_SIZE = 1 << 17  # readings that are screened at once, so that temporaries stay in the cache
@@ -144,8 +145,12 @@ class Screener:
         boundaries.update(range(start // day_rows * day_rows, stop, day_rows))
         boundaries.update(range(start, stop, max(CHECKPOINT_ROWS, BLOCK_SIZE // self._width)))
         for end in sorted(row for row in boundaries if start < row <= stop):
+            if is_long := stop - end > day_rows:  # never for a recent post
+                yield_to_foreground()
             state = self._begin_rows(start, state, confirmations)
             state = self._check_envelope(range(start, end), self._screen_rows(start, end, state))
+            if is_long:
+                yield_to_foreground()
             state = self._check_reliability(range(start, end), state, confirmations)
             if end % day_rows == 0 or end >= recent_row:
                 self._checkpoints[end] = state
