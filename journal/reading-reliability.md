@@ -127,7 +127,7 @@ Not measured: `benchmarks.dirty_feed`, the onset AP, LUZERN, other intervals, si
 
 ## The shipped design
 [docs/accuracy.md](../docs/accuracy.md#dead-and-wrong-detectors) has the result. It is from the cheap protocol above, as
-[experiments/shipped_reliability](experiments/shipped_reliability/) runs it on today's code. Constants were chosen on the middle span.
+[experiments/shipped_reliability](experiments/shipped_reliability/) runs it on today's code. Constants were chosen on the middle span. [The review](bugs/reliability-review.md) changed which readings are masked.
 
 | Question | Options | Choice |
 |---|---|---|
