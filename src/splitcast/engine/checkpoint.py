@@ -1,6 +1,7 @@
 """What a step commits: the checkpoint and its audit record."""
 
 from enum import StrEnum
+from functools import cache
 from typing import Any
 
 import numpy as np
@@ -82,9 +83,14 @@ def pack_arrays(
         base: object = array.base
         if not (isinstance(base, bytes) and len(base) == array.nbytes and array.flags.c_contiguous):
             base = array.tobytes()
-        item = PackedArray(array.dtype.str, array.shape, base)
+        item = PackedArray(_format_dtype(array.dtype), array.shape, base)
         packed[name] = previous[name] if previous and previous.get(name) == item else item
     return packed
+
+
+@cache
+def _format_dtype(dtype: np.dtype[Any]) -> str:
+    return dtype.str  # which NumPy formats again at every access
 
 
 def unpack_arrays(arrays: dict[str, PackedArray]) -> dict[str, NDArray[Any]]:
