@@ -31,8 +31,18 @@ the backtest of `splitcast evaluate`; PEMS04 has 2 of its 6 sites. All use the m
 
 The 0.43% is over the limit of 0.3%, and we first blamed the lag. But the control, which has no lag and no rounding to speak of, loses 0.31%.
 So one backtest does not resolve 0.3% in outages: any perturbation leads to another trajectory, and that exact run was a good one.
-Against the control, `byte/16` loses 0.13%. A mean over several seeds would settle it, at 20 CPU minutes per run. If it shows a loss, try the
-extrapolation, which is one more subtraction. A live site should lose less than any of these, because its learning rate is a small fraction of a backtest's.
+Against the control, `byte/16` loses 0.13%. A live site should lose less than any of these, because its learning rate is a small fraction of a backtest's.
+
+Three further seeds settle it. They ran the joint backtest on PEMS08's middle span with the `interleaved` sites, at commit 67d8a431 and 20 CPU minutes per run.
+The exact variant differs only in `optimizer.py`, where the weights equal the iterate and the average is not rounded.
+
+| Mean absolute error, seeds 1, 2 and 3 | Exact | `byte/16` | Change of the mean |
+|---|---|---|---|
+| Overall | 13.315, 13.307, 13.316 | 13.317, 13.311, 13.318 | +0.02% |
+| Late feed | 13.748, 13.746, 13.744 | 13.755, 13.749, 13.743 | +0.02% |
+| Outage | 17.215, 17.208, 17.217 | 17.231, 17.227, 17.241 | +0.11% |
+
+So the loss in outages is real, since every seed has it, but it is about a third of the limit. The extrapolation was not adopted.
 
 `byte/16` was chosen. It alone fits one page together with the step's other records, and it touches only 2,000 values after Adam's pass.
 It takes every 16th weight, not a run of them, so that each update changes every tensor. Nothing in it depends on the network's shapes.
@@ -63,10 +73,17 @@ CPU time of the step thread per update, with 8 sites of each version at the same
 | Before (5d818148), over 3 minutes | 10.3 |
 | After (8fac4022), over 18 minutes | 1.46 |
 | After, with blocks and the history file (c8d862e5), over 30 minutes | 1.55 |
-| A replica (`-- --replicas 3`), over 4 minutes | 7.8 |
+| A replica (`-- --replicas 3`) that commits its log to LMDB at every step, over 4 minutes | 7.8 |
+| A replica that appends its log's changes to a step log (c24e05a8), over 4 minutes at a load of 35 | 4.6 |
+| The same among 4 sites, over 9 minutes from its first minute on, at a load of 70 to 150 | 6.4 |
 
-The log's page is 0.71 GB. A replica still commits its log to LMDB at every step, which writes about ten pages with two flushes. Appending its entries
-to a file like the step log would remove most of that.
+The log's page is 0.71 GB. A replica misses the limit of 2 GB. Of 288 writes of its log, 279 took one page. These parts remain, by the sizes of their records:
+
+| Part | GB a day | A way to remove it |
+|---|---|---|
+| Every 10 s, the checkpoint store takes the newest step with its whole weights, 133 KB or more | At least 1.15 | Hand it the updates since its last step, or save only the audit records that often. |
+| The log starts a new chain with a whole step of 293 KB every 100 to 200 steps, and live chains move to LMDB | About 0.5 | Longer chains. A start decodes them, and the writer keeps them in memory. |
+| Steps that share a commit are logged as one whole step, which is the likely cause of the figure on a busy machine | Not measured | Let an array carry several updates. |
 
 ## A large site
 
