@@ -100,7 +100,7 @@ def measure_period(hub: Site, probe_ids: list[str], duration_s: float, manifest:
     elapsed_s = after.status.received_at - before.status.received_at
     update_count = after.status.update_count - before.status.update_count
     return {
-        "steps": range(before.status.step, after.status.step),
+        "steps": range(before.status.step or 0, after.status.step or 0),
         "freshness_s": freshness_s,
         "update_fraction": update_count * manifest.parameters.step_period_s / elapsed_s,
         "cores": (after.cpu_s - before.cpu_s) / elapsed_s,
@@ -148,6 +148,7 @@ def measure_site(
                     list_saved_steps(read_audit(hub)), list_blocks(manifest, hub.site_id), live_ids
                 )
                 figures |= operator.time_tools()
+                figures["failed_operation_count"] = operator.failure_count
                 feed.request_stop()
                 figures["failed_post_count"] = sum(bool(x.error) for x in feed.wait_for_posts())
         (directory / "cluster.json").unlink(missing_ok=True)

@@ -26,7 +26,9 @@ IMPORTED_DETECTOR_COUNT = 100
 
 
 class Operator:
-    """Each method returns once its change or command has ended."""
+    """Each method returns once its change or command has ended. It counts a failure."""
+
+    failure_count = 0
 
     def __init__(
         self, directory: Path, layout: Layout, manifest: Manifest, region: Region, cpus: list[int]
@@ -41,7 +43,7 @@ class Operator:
     def correct_old_reading(self) -> None:
         reading = {"timestamp": self._now - 20 * DAY_S, "detector_id": self._detector_ids[0]}
         if error := post_readings(self._hub, [reading | {"flow": 13.5}]):
-            raise RuntimeError(f"the correction failed with {error}")
+            self._report_failure(f"the correction failed with {error}")
 
     def import_old_day(self) -> None:
         """Replace the flows of 10 days ago, at detectors all over the site."""
@@ -64,6 +66,8 @@ class Operator:
         """Return the seconds from the start of `site update` until the detector has a forecast."""
         change = DetectorChange(self._hub.site_id, f"{self._hub.site_id}-new", is_addition=True)
         self._editor.apply_change(change)
+        if change.problem:
+            self._report_failure(f"adding a detector: {change.problem}")
         return change.completed_at - change.started_at
 
     def time_tools(self) -> dict[str, float]:
@@ -75,7 +79,7 @@ class Operator:
             "export_day_s": self._run_command("export", "--start", day[0], "--end", day[1]),
             "backup_s": self._run_command("backup", backup_path),
         }
-        backup_path.unlink()
+        backup_path.unlink(missing_ok=True)
         settings = tomllib.loads(Path(self._hub.directory, "site.toml").read_text())
         queries = f"archive?detectors={detector}", f"series?detector={detector}"
         for query in ("detectors", "actuals", *queries):
@@ -84,7 +88,7 @@ class Operator:
                 token = settings["operator_tokens"][0]
                 status, reply = client.send_request(f"/v1/{query}", token=token)
             if status != 200:
-                print(f"/v1/{query} failed with status {status}: {reply}", file=sys.stderr)
+                self._report_failure(f"/v1/{query} failed with status {status}: {reply}")
             duration_s = time.monotonic() - start if status == 200 else float("inf")
             durations_s[f"v1_{query.partition('?')[0]}_s"] = duration_s
         return durations_s
@@ -92,5 +96,12 @@ class Operator:
     def _run_command(self, name: str, *arguments: object, check: bool = True) -> float:
         start = time.monotonic()
         command = [sys.executable, "-m", "splitcast", "site", name, self._hub.directory]
-        subprocess.run([*command, *map(str, arguments)], check=check, stdout=subprocess.DEVNULL)
+        result = subprocess.run([*command, *map(str, arguments)], stdout=subprocess.DEVNULL)
+        if check and result.returncode:
+            self._report_failure(f"site {name} exited with status {result.returncode}")
+            return float("inf")
         return time.monotonic() - start
+
+    def _report_failure(self, message: str) -> None:
+        self.failure_count += 1
+        print(message, file=sys.stderr)
