@@ -32,5 +32,6 @@ Other work shared the machine, whose load average was 35 to 480. No run violated
 | With replicas and `--values`, 13 scenarios, before the replica's step log | 90 to 480 | No violation. Failovers took up to 28 s. |
 | With replicas, all 15 scenarios, with the step log | 85 to 160 | No violation. After `power-loss-all` and `kill-majority`, the sites needed over 10 s. |
 | With replicas and `--values`, 7 faults with two power losses | 35 | No violation, and no missed time limit. |
+| With replicas, all 15 scenarios on 3 sites, at c24e05a8 | 35 | No violation and no missed time limit in 92,502 requests. |
 
 One more run of `pause-tenth` is void. The shell that had started the harness ended during the pause, and the stopped site died of SIGHUP. A stopped `sleep` does the same.
