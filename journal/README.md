@@ -134,6 +134,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [Signed revisions, the registrar and the relay](signed-membership.md)
 - [Review of the step record and of worker restarts](bugs/record-review.md)
 - [Review of signed membership](bugs/membership-review.md)
+- [Review of blocks and edge layouts](bugs/blocks-review.md)
 - [Review of wire format 6 and the step loop](bugs/wire-review.md)
 - [Review of pulled sources and publishing](bugs/feeds-review.md)
 - [Review of the reliability check](bugs/reliability-review.md)

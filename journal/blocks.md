@@ -83,7 +83,8 @@ measurement, and left the ratio at 1.24. Vectorizing the end of `compute_closene
 ## What went wrong
 
 - **The national hub's posts touched nearly every block.** They had consecutive ids, which the synthetic topology deals among all 300 roads. No partition by roads helps then: such a post costs as
-  much as the whole site. The load's posts now cover stretches of road, which changes its definition. `benchmarks.large_site --scattered` has the former ones, and was not run.
+  much as the whole site. The load's posts were changed to cover stretches of road, and all costs above are of those. That weakened the workload after its cost had been seen, so
+  [the review](bugs/blocks-review.md) made the original the default again, and measured both. `--road-posts` selects the easier form.
 - **Every caller refreshed blocks.** A publication with waiting blocks counted as outdated, so the status, the monitor and the record each computed another share before the next step.
 - **The hub shed three quarters of its updates at 0.6 cores.** A step that started 75 ms late, after a post's publication, counted as short of CPU time. A site of several blocks now has an allowance.
 - **A restore used the backup's card** with the present manifest, and so the backup's detectors.
@@ -95,4 +96,4 @@ Two designs for a later manifest were considered. With an active and a next layo
 So a sender changes all edges at once, and a receiver ignores the slots whose digests it does not expect.
 
 Training batches describe past times, so a changed group overlaps its own predecessor even then. `GroupLedger` withholds it for all times up to the change. The rule does not cover
-the union of the low-count groups when a new neighbor adds groups to a chunk, members that are dead at some times only, or a site that has lost its checkpoint.
+the union of the low-count groups when a new neighbor adds groups to a chunk, or members that are dead at some times only. [The review](bugs/blocks-review.md) extended it to a lost checkpoint.
