@@ -10,8 +10,24 @@ Each has a test that failed before its fix.
 | An extra server's 503 named no cause, or an old one | It used the main server's answer to its previous question, of any age. A stream gets only one such event. | The request waits up to 0.25 s for a current answer, which is kept for 1 s. |
 | Routes were forwarded to the main server | They got 503 while that was paused, and nothing checked their inputs' expiry after the detour. | Every process answers them. |
 
-`/v1/routes` and `/metrics/forecasts` are computed on a thread, so their tags are those of its start. Repeating a computation that outlasts the inputs would
-never end at a large site, whose replicas' leases may be shorter than one computation. Adding the tags after the computation would work, and is not built.
+## Responses that are computed on a thread
+`/v1/routes` and `/metrics/forecasts` had the tags of the moment when their computation began. So they could be written after their inputs or the lease had expired, or after a
+later step had been served. An extra server also forwarded `/metrics/forecasts`, which added a detour without a check. For a while, P3 and P4 had an exception for both. It is gone.
+
+Now the thread encodes only the values. The job's result is a function, which the connection calls in the callback that writes the response. It gets the valid forecast, and adds its tags
+if the content is the same. Otherwise the request is repeated, and the fifth failure is a 503. Every process answers both paths. The eight tests `test_background_response_*` failed before.
+
+| Option | Result |
+|---|---|
+| Check at the end of the task | By the code, two iterations of the loop pass between that and the write, and they can serve a later step. The tests change the forecast in that interval. |
+| Repeat the whole computation | At 20,000 detectors the gauges take 350 to 430 ms of CPU time, and some blocks change every 500 ms, so many attempts would fail. |
+| Repeat only the changed blocks and their routes (chosen) | 20 ms for three blocks. A process that has been scraped keeps about 13 MB of samples. Detectors are now in the order of their blocks. |
+
+The synthetic site of `benchmarks/busy_site` had 20,000 detectors, no routes, three servers, and a change of every block before each sixth scrape. On a busy machine, 60 of 60 scrapes got 200,
+in a median of 0.14 s and at most 0.95 s, and no step went backward.
+
+A large `/v1/forecast` is as in 0.6.0, by the code of both. That release gave the whole body to the transport after the check, and the kernel took it as the client read. Now the head is written
+after the check, and the chunks come from the rows and tags of that moment. In both, the last byte leaves when the client has read the others.
 
 ## Tried without a finding
 - A site of 500 detectors in several blocks, with three replicas of three servers each, under posts, kills of extra servers, a paused trainer, a revocation during that

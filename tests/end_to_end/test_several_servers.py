@@ -205,6 +205,7 @@ def test_paused_main_server_stores_no_post_that_its_client_has_given_up(running_
         assert first.connection.getresponse().status == 503
         assert second.send_request("/v1/forecast").status == 200
         assert second.send_request("/v1/routes").status == 200
+        assert second.send_request("/metrics/forecasts").status == 200
     finally:
         main.process.resume()
     assert second.send_request("/v1/readings", build_post(timestamp, 202)).status == 200

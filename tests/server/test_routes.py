@@ -6,7 +6,9 @@ import shutil
 import subprocess
 from dataclasses import replace
 from hashlib import sha256
+from itertools import count
 from pathlib import Path
+from unittest.mock import Mock
 from urllib.parse import quote
 
 import numpy as np
@@ -14,6 +16,8 @@ import pytest
 from playwright.sync_api import expect
 from prometheus_client.parser import text_string_to_metric_families
 
+from splitcast.http.job_queue import JobQueue
+from splitcast.ipc import forecast_content
 from splitcast.server.travel_times import compute_travel_times
 from splitcast.settings.api_access import NamedToken
 from splitcast.settings.routes import Segment, read_routes
@@ -26,6 +30,7 @@ from tests.support.restore import invoke_site_command
 DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
 HORIZON_TIMES_S = [750.0, 1650.0, 3450.0]
 ROUTE_ID = f"A2/{MARKUP}"
+background_paths = pytest.mark.parametrize("path", ["/v1/routes", "/metrics/forecasts"])
 needs_promtool = pytest.mark.skipif(not shutil.which("promtool"), reason="needs prometheus")
 
 
@@ -88,6 +93,84 @@ def test_route_has_the_tags_of_the_forecast(api):
     api.backend.forecast = None
     for path in ("/v1/routes/retired", "/v1/routes", "/metrics/forecasts"):
         assert api.send_request(encode_request(path)).status == 503
+
+
+def run_after_each_job(monkeypatch, change):
+    """Call `change` in the last iteration of the loop before a job's response is written."""
+    finish_job = JobQueue._finish_job
+    monkeypatch.setattr(JobQueue, "_finish_job", lambda *args: (finish_job(*args), change()))
+
+
+def fetch_tags_and_time(api, path):
+    """Return the step, the neighbors' steps and the first travel time."""
+    if path == "/v1/routes":
+        body = api.send_request(encode_request(path)).parse_json()
+        return body["step"], body["neighbor_steps"], body["routes"][0]["travel_time_s"][0]
+    samples = {}
+    for sample in scrape_samples(api, path):
+        samples.setdefault(sample.name.removeprefix("splitcast_"), []).append(sample)
+    steps = {x.labels["neighbor"]: x.value for x in samples.get("forecast_neighbor_step", [])}
+    return samples["forecast_step"][0].value, steps, samples["route_travel_time_seconds"][0].value
+
+
+@background_paths
+def test_background_response_has_the_steps_at_its_write(api, monkeypatch, path):
+    def advance_step():
+        step = api.backend.forecast.step
+        api.backend.forecast = replace(
+            api.backend.forecast, step=step + 1, neighbor_steps={"s2": step}
+        )
+
+    publish_routes(api)
+    run_after_each_job(monkeypatch, advance_step)
+    assert fetch_tags_and_time(api, path) == (101, {"s2": 100}, 300)
+
+
+@background_paths
+def test_background_response_is_recomputed_when_its_inputs_expire(api, monkeypatch, path):
+    publish_routes(api, speed=36)
+    fallback = replace(api.backend.forecast, mode="local_only", neighbor_steps={})
+    publish_routes(api)
+    run_after_each_job(monkeypatch, lambda: setattr(api.backend, "forecast", fallback))
+    assert fetch_tags_and_time(api, path) == (100, {}, 600)
+
+
+@background_paths
+def test_background_response_is_503_when_the_lease_expires(api, monkeypatch, path):
+    run_after_each_job(monkeypatch, lambda: setattr(api.backend, "forecast", None))
+    response = api.send_request(encode_request(path))
+    assert response.status == 503 and b"not serving" in response.body
+
+
+@background_paths
+def test_background_response_has_a_bounded_number_of_attempts(api, monkeypatch, path):
+    speeds = count(1)
+    run_after_each_job(monkeypatch, lambda: publish_routes(api, next(speeds)))
+    response = api.send_request(encode_request(path))
+    assert response.status == 503 and b"changed during each of 5" in response.body
+    assert next(speeds) == 6
+
+
+def test_only_changed_blocks_and_their_routes_are_recomputed(api, monkeypatch):
+    def publish_speeds(speed_of_b, length_m):
+        routes = {"x": (Segment("a", length_m),), "y": (Segment("b", 1000),)}
+        backend.configuration = replace(backend.configuration, documents={read_routes: routes})
+        speeds = np.array([[36] * 3, [speed_of_b] * 3, [72] * 3], np.float32)
+        backend.forecast = build_forecast(speed=speeds, block_rows=block_rows)
+        samples = scrape_samples(api)
+        return [
+            [x.value for x in samples if x.name.endswith(name) and x.labels["horizon_min"] == "15"]
+            for name in ("forecast_speed", "time_seconds")
+        ]
+
+    backend, block_rows = api.backend, (np.array([2, 0]), np.array([1]))
+    assert publish_speeds(36, 1000) == [[72, 36, 36], [100, 100]]
+    decode_block = Mock(wraps=forecast_content.decode_block)
+    for module in ("forecast_metrics", "route_endpoints"):
+        monkeypatch.setattr(f"splitcast.server.{module}.decode_block", decode_block)
+    assert publish_speeds(18, 1000) == [[72, 36, 18], [100, 200]]
+    assert decode_block.call_count == 2  # the block of b, for its gauges and for the route y
+    assert publish_speeds(18, 3000) == [[72, 36, 18], [300, 200]]
 
 
 def test_gauges_equal_the_json_values(api):

@@ -16,7 +16,9 @@ from splitcast.http.responses import RETRY_HEADER, HttpError, encode_error_respo
 MAX_QUEUED_JOBS = 1024
 MAX_QUEUED_BYTES = 16 * 1024 * 1024
 
-StartJob = Callable[[], asyncio.Future[bytes]]
+# A function is called when its response can be written at once. None repeats the request.
+JobResult = bytes | Callable[[], bytes | None]
+StartJob = Callable[[], asyncio.Future[JobResult]]
 
 
 class JobQueue:
@@ -27,9 +29,9 @@ class JobQueue:
         self._linked_queues = [self]
         self._timeout_s = timeout_s
         self._max_running_count = max_running_count
-        self._running_responses: set[asyncio.Future[bytes]] = set()
-        self._jobs_by_client: dict[Hashable, dict[asyncio.Future[bytes], StartJob]] = {}
-        self._byte_counts: dict[asyncio.Future[bytes], int] = {}  # of the waiting jobs
+        self._running_responses: set[asyncio.Future[JobResult]] = set()
+        self._jobs_by_client: dict[Hashable, dict[asyncio.Future[JobResult], StartJob]] = {}
+        self._byte_counts: dict[asyncio.Future[JobResult], int] = {}  # of the waiting jobs
 
     def link_queue(self, other: "JobQueue") -> None:
         """Declare that the jobs of both queues write to the same store."""
@@ -38,7 +40,7 @@ class JobQueue:
 
     def submit_job(
         self, start_job: StartJob, byte_count: int, client: Hashable, elapsed_s: float = 0.0
-    ) -> asyncio.Future[bytes]:
+    ) -> asyncio.Future[JobResult]:
         """Return a future of the job's response, or of an error response after the timeout.
 
         `elapsed_s` of the timeout have already passed in another process.
@@ -49,7 +51,7 @@ class JobQueue:
         if len(self._byte_counts) >= MAX_QUEUED_JOBS or queued_bytes > MAX_QUEUED_BYTES:
             raise self._build_error("queue is full")
         loop = asyncio.get_running_loop()
-        response: asyncio.Future[bytes] = loop.create_future()
+        response: asyncio.Future[JobResult] = loop.create_future()
         timer = loop.call_later(self._timeout_s - elapsed_s, self._expire_job, response, client)
         response.add_done_callback(lambda _: timer.cancel())
         self._jobs_by_client.setdefault(client, {})[response] = start_job
@@ -71,7 +73,7 @@ class JobQueue:
     def _build_timeout_error(self) -> HttpError:
         return self._build_error(f"timeout of {self._timeout_s:g} s expired")
 
-    def _expire_job(self, response: asyncio.Future[bytes], client: Hashable) -> None:
+    def _expire_job(self, response: asyncio.Future[JobResult], client: Hashable) -> None:
         self._jobs_by_client.get(client, {}).pop(response, None)
         self._byte_counts.pop(response, None)
         if not response.done():
@@ -96,7 +98,10 @@ class JobQueue:
                 start_job().add_done_callback(partial(self._finish_job, response, start_job))
 
     def _finish_job(
-        self, response: asyncio.Future[bytes], start_job: StartJob, job: asyncio.Future[bytes]
+        self,
+        response: asyncio.Future[JobResult],
+        start_job: StartJob,
+        job: asyncio.Future[JobResult],
     ) -> None:
         """`start_job` has kept the request's body open while the worker read it."""
         self._running_responses.remove(response)

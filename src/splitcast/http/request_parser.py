@@ -37,6 +37,7 @@ class WaitingClient(NamedTuple):
 class Request:
     __slots__ = (
         "arrival_time",
+        "attempt_count",
         "body",
         "get_client",
         "grant",
@@ -68,6 +69,7 @@ class Request:
         self.grant: Grant | None = None  # set once its token is verified
         self.has_waited = False  # its client may have turned to another replica
         self.was_held = False  # it has waited for a reload of the tokens
+        self.attempt_count = 0  # computations of its response from a forecast
         self.job_id = 0  # by which a replica's worker refers to it
         self.queue_time: float | None = None  # at which it entered its first job queue
         # These are not sent to another process. Only a request for a change has a client.

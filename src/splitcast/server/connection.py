@@ -18,6 +18,7 @@ from splitcast.errors import AbandonedRequestError
 from splitcast.http.endpoint import Retry
 from splitcast.http.handshake_queue import has_client_timed_out, is_abandoned, read_input_age_s
 from splitcast.http.iteration_limit import MIN_CONNECTION_COUNT
+from splitcast.http.job_queue import JobResult
 from splitcast.http.large_response import LargeResponse
 from splitcast.http.limits import ConnectionLimiter
 from splitcast.http.request_parser import Request, RequestParser, WaitingClient
@@ -259,7 +260,7 @@ class HttpConnection(asyncio.Protocol):
         if self._router.stalls.has_replicas() and not self._transport.is_closing():
             self._has_timed_out |= self._has_client_timed_out()
 
-    def _repeat_request(self, request: Request, future: asyncio.Future[None]) -> None:
+    def _repeat_request(self, request: Request, future: object) -> None:
         if self._parser is not None:
             self._record_timeout()
             request.has_waited = True
@@ -284,18 +285,24 @@ class HttpConnection(asyncio.Protocol):
         is_open = not self._transport.is_closing()
         return WaitingClient(self._descriptor, self._wait_start_time) if is_open else None
 
-    def _is_job_abandoned(self, response: asyncio.Future[bytes]) -> bool:
+    def _is_job_abandoned(self, response: asyncio.Future[JobResult]) -> bool:
         return response.done() or self._transport.is_closing() or self._has_client_timed_out()
 
     def _has_client_timed_out(self) -> bool:
         client_socket = self._transport.get_extra_info("socket")
         return has_client_timed_out(client_socket, read_monotonic() - self._wait_start_time)
 
-    def _finish_job(self, request: Request, future: asyncio.Future[bytes]) -> None:
+    def _finish_job(self, request: Request, future: asyncio.Future[JobResult]) -> None:
         if not (self._transport.is_closing() or future.cancelled()):
             self._record_timeout()
-            self._write_response(future.result(), request)
-            self._resume_processing()
+            result = future.result()
+            if (response := result() if callable(result) else result) is not None:
+                self._write_response(response, request)
+                self._resume_processing()
+            else:
+                if request.grant:
+                    request.grant.return_request()
+                self._repeat_request(request, future)
 
     def _start_stream(self, stream: EventStream, request: Request) -> None:
         request.keep_alive = False  # the end of the connection ends the body

@@ -11,6 +11,7 @@ from functools import partial
 from splitcast.errors import AbandonedRequestError, WorkerUnavailableError
 from splitcast.http.endpoint import Retry
 from splitcast.http.handshake_queue import has_client_timed_out, is_abandoned
+from splitcast.http.job_queue import JobResult
 from splitcast.http.limits import ApiCounters
 from splitcast.http.request_body import RequestBody
 from splitcast.http.request_parser import Request
@@ -148,9 +149,9 @@ class ExtraServerProcess(MainServerInterface):
                 await asyncio.wait([response.future])
             if isinstance(response, asyncio.Future):
                 request.is_abandoned = partial(_is_job_abandoned, response, has_timed_out)
-                response = await response
-            assert isinstance(response, bytes)
-            return response
+            result = await response if isinstance(response, asyncio.Future) else response
+            assert isinstance(result, bytes)
+            return result
         except Exception as error:
             return encode_error_response(error)
         finally:
@@ -162,5 +163,7 @@ class ExtraServerProcess(MainServerInterface):
             self.usage, self.silence_s = call.result(), 0.0
 
 
-def _is_job_abandoned(response: asyncio.Future[bytes], has_timed_out: Callable[[], bool]) -> bool:
+def _is_job_abandoned(
+    response: asyncio.Future[JobResult], has_timed_out: Callable[[], bool]
+) -> bool:
     return response.done() or has_timed_out()

@@ -6,10 +6,20 @@ A site of 20,000 detectors has 180,000 samples, so they are formatted without an
 import math
 from collections.abc import Iterable, Iterator, Sequence
 
+from splitcast.http.endpoint import Endpoint
 from splitcast.http.responses import encode_response
+from splitcast.ipc.forecast_content import Content, decode_block, decode_detector_table
 from splitcast.ipc.shared_publication import ServedForecast
+from splitcast.schema.forecast import get_decimal_count
 from splitcast.schema.quantities import HORIZONS_MIN
-from splitcast.server.route_endpoints import RouteCalculator
+from splitcast.server.backend import ServingBackend
+from splitcast.server.result_cache import ResultCache
+from splitcast.server.route_endpoints import (
+    NOT_COMPUTED,
+    RouteCache,
+    RouteCalculator,
+    answer_with_forecast,
+)
 from splitcast.settings.site_configuration import SiteConfiguration
 
 CONTENT_TYPE = b"text/plain; version=0.0.4; charset=utf-8"
@@ -23,40 +33,82 @@ ROUTE_GAUGES = {  # by field of RouteTimes
 Samples = Iterable[tuple[str, float]]  # the labels and the value
 
 
-def encode_forecast_metrics(configuration: SiteConfiguration, served: ServedForecast) -> bytes:
+class _ValueEncoder:
+    """Encodes the gauges of the detectors and routes, and keeps those of unchanged blocks."""
+
+    def __init__(self) -> None:
+        self._blocks: ResultCache[tuple[int, bytes], dict[str, bytes]] = ResultCache()
+        self._routes = RouteCache()
+
+    def encode_values(self, configuration: SiteConfiguration, content: Content) -> bytes:
+        parameters, target = configuration.manifest.parameters, content.summary.target
+        gauges = {
+            "forecast_speed": ("speed", f"Forecast speed, in {parameters.get_speed_unit()}"),
+            f"forecast_{target}": ("values", f"Forecast, in {parameters.unit}"),
+            "congestion_probability": ("congestion", "Of a speed under 60% of the free-flow speed"),
+        }
+        table = decode_detector_table(content.detectors)
+        block_rows = table.list_block_rows()
+
+        def encode_block(key: tuple[int, bytes]) -> dict[str, bytes]:
+            labels = [_format_label("detector", table.ids[x]) for x in block_rows[key[0]].tolist()]
+            block, samples = decode_block(key[1]), {}
+            for name, (field, _) in gauges.items():
+                if (values := block.get_array(field)) is not None:
+                    rows = values.astype(float).round(get_decimal_count(target, field)).tolist()
+                    samples[name] = _encode_samples(name, _iterate_horizons(labels, rows))
+            return samples
+
+        context = content.detectors, target
+        blocks = self._blocks.compute_results(encode_block, enumerate(content.blocks), context)
+        parts = []
+        for name, (_, documentation) in gauges.items():
+            if samples := [block[name] for block in blocks if name in block]:
+                parts += [_encode_header(name, documentation), *samples]
+        routes = RouteCalculator(configuration, content).compute_routes(self._routes)
+        labels = [_format_label("route", route.route_id) for route in routes]
+        for field, (name, documentation) in ROUTE_GAUGES.items():
+            times = _iterate_horizons(labels, [getattr(route, field) for route in routes])
+            parts += [_encode_header(name, documentation), _encode_samples(name, times)]
+        return b"".join(parts)
+
+
+def build_metrics_endpoint(backend: ServingBackend) -> Endpoint:
+    encode_values = _ValueEncoder().encode_values
+    return Endpoint(
+        path="/metrics/forecasts",
+        permission="read",
+        handler=lambda call: answer_with_forecast(backend, call.request, encode_values, _add_tags),
+        thread="server",
+        summary="Forecasts, congestion probabilities and travel times as Prometheus gauges",
+        other_response_types=("text/plain",),
+        other_statuses={503: NOT_COMPUTED},
+    )
+
+
+def _add_tags(forecast: ServedForecast, values: bytes) -> bytes:
     parts = []
-    for name, documentation, samples in _iterate_gauges(configuration, served):
-        name = f"splitcast_{name}"
-        parts.append(f"# HELP {name} {documentation}\n# TYPE {name} gauge\n".encode())
-        parts.append("".join(f"{name}{{{labels}}} {value}\n" for labels, value in samples).encode())
-    return encode_response(b"".join(parts), content_type=CONTENT_TYPE)
+    for name, documentation, samples in _iterate_tags(forecast):
+        parts += [_encode_header(name, documentation), _encode_samples(name, samples)]
+    return encode_response(b"".join([*parts, values]), content_type=CONTENT_TYPE)
 
 
-def _iterate_gauges(
-    configuration: SiteConfiguration, served: ServedForecast
-) -> Iterator[tuple[str, str, Samples]]:
-    forecast = served.content.decode_forecast(served.step, served.neighbor_steps)
-    parameters, site = configuration.manifest.parameters, _format_label("site", forecast.site_id)
-    steps = [(f"{site},{_format_label('mode', forecast.mode)}", forecast.step)]
+def _encode_header(name: str, documentation: str) -> bytes:
+    return f"# HELP splitcast_{name} {documentation}\n# TYPE splitcast_{name} gauge\n".encode()
+
+
+def _encode_samples(name: str, samples: Samples) -> bytes:
+    return "".join(f"splitcast_{name}{{{labels}}} {value}\n" for labels, value in samples).encode()
+
+
+def _iterate_tags(forecast: ServedForecast) -> Iterator[tuple[str, str, Samples]]:
+    summary = forecast.content.summary
+    site = _format_label("site", summary.site_id)
+    steps = [(f"{site},{_format_label('mode', summary.mode)}", forecast.step)]
     yield "forecast_step", "The saved step that produced these forecasts", steps
     steps = [(_format_label("neighbor", key), x) for key, x in forecast.neighbor_steps.items()]
     yield "forecast_neighbor_step", "The step of each embedding that was used", steps
-    yield "forecast_origin_timestamp_seconds", "Start of the horizons", [(site, forecast.origin)]
-    gauges = {
-        "forecast_speed": ("speed", f"Forecast speed, in {parameters.get_speed_unit()}"),
-        f"forecast_{forecast.target}": ("values", f"Forecast, in {parameters.unit}"),
-        "congestion_probability": ("congestion", "Of a speed under 60% of the free-flow speed"),
-    }
-    labels = [_format_label("detector", key) for key in forecast.detector_ids]
-    for name, (field, documentation) in gauges.items():
-        if (values := getattr(forecast, field)) is not None:
-            rows = values.astype(float).round(forecast.get_decimal_count(field)).tolist()
-            yield name, documentation, _iterate_horizons(labels, rows)
-    calculator = RouteCalculator(configuration, served)
-    routes = list(map(calculator.compute_route, calculator.routes))
-    labels = [_format_label("route", route.route_id) for route in routes]
-    for field, (name, documentation) in ROUTE_GAUGES.items():
-        yield name, documentation, _iterate_horizons(labels, [getattr(x, field) for x in routes])
+    yield "forecast_origin_timestamp_seconds", "Start of the horizons", [(site, summary.origin)]
 
 
 def _iterate_horizons(labels: list[str], rows: Sequence[Sequence[float | None]]) -> Samples:

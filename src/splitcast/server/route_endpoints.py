@@ -4,19 +4,21 @@ import asyncio
 import math
 from collections.abc import Callable, Iterable
 from datetime import UTC, datetime
-from functools import cache, lru_cache
+from functools import cache, lru_cache, partial
 from http import HTTPStatus
 from itertools import compress
 from typing import Annotated, Any
 from urllib.parse import unquote
 
 import numpy as np
-from msgspec import Struct, defstruct, json
+from msgspec import Raw, Struct, defstruct, json
 from msgspec.structs import asdict, fields
 
 from splitcast.http.endpoint import Endpoint, Retry, ServerCall
+from splitcast.http.job_queue import JobResult
+from splitcast.http.request_parser import Request
 from splitcast.http.responses import RETRY_HEADER, HttpError, encode_error_response, encode_response
-from splitcast.ipc.forecast_content import decode_block, decode_detector_table
+from splitcast.ipc.forecast_content import Content, decode_block, decode_detector_table
 from splitcast.ipc.shared_publication import ServedForecast
 from splitcast.schema.descriptions import describe
 from splitcast.schema.forecast import PROBABILITY_DECIMAL_COUNT
@@ -24,6 +26,7 @@ from splitcast.schema.forecast_schema import Horizon, Mode
 from splitcast.schema.quantities import DECIMAL_COUNTS, HORIZONS_MIN
 from splitcast.schema.time_grid import compute_label_spans
 from splitcast.server.backend import ServingBackend
+from splitcast.server.result_cache import ResultCache
 from splitcast.server.travel_times import (
     LOWER_COEFFICIENTS,
     UPPER_COEFFICIENTS,
@@ -34,6 +37,8 @@ from splitcast.settings.site_configuration import SiteConfiguration
 
 ROUTE_PATH = "/v1/routes/{route_id}"
 NOT_SERVING = "The site is recovering and serves no forecasts"
+NOT_COMPUTED = f"{NOT_SERVING}, or its forecast changed during each computation"
+MAX_ATTEMPT_COUNT = 5
 
 Seconds = list[float | None]
 
@@ -49,6 +54,9 @@ class RouteTimes(Struct, kw_only=True):
     missing_detectors: Annotated[
         list[str], describe("They have no speed. If they cover over half, the times are null")
     ]
+
+
+RouteCache = ResultCache[tuple[str, tuple[bytes, ...]], RouteTimes]  # by route id and blocks
 
 
 class _Tags(Struct, kw_only=True):
@@ -77,22 +85,31 @@ RouteForecast = defstruct(
 class RouteCalculator:
     """Computes routes from one forecast. It decodes only the blocks that they pass."""
 
-    def __init__(self, configuration: SiteConfiguration, forecast: ServedForecast) -> None:
+    def __init__(self, configuration: SiteConfiguration, content: Content) -> None:
         self.routes: dict[str, Route] = configuration.documents.get(read_routes, {})
-        self._configuration, self._content = configuration, forecast.content
-        self._positions = _index_detectors(forecast.content.detectors) if self.routes else {}
+        self._configuration, self._content = configuration, content
+        self._positions = _index_detectors(content.detectors) if self.routes else {}
         self._horizon_times_s = [
-            sum(span) / 2 for span in compute_label_spans(forecast.content.summary.interval_s)
+            sum(span) / 2 for span in compute_label_spans(content.summary.interval_s)
         ]
         self._decode_block = cache(lambda index: decode_block(self._content.blocks[index]))
 
+    def compute_routes(self, results: RouteCache) -> list[RouteTimes]:
+        """Compute the routes that pass a changed block, and take the others from `results`."""
+        configuration, content = self._configuration, self._content
+        keys = ((route_id, self._select_blocks(route_id)) for route_id in self.routes)
+        context = (
+            (self.routes, configuration.history_aliases, configuration.manifest.parameters),
+            (content.detectors, content.summary.target, content.summary.interval_s),
+        )
+        return results.compute_results(lambda key: self.compute_route(key[0]), keys, context)
+
     def compute_route(self, route_id: str) -> RouteTimes:
-        segments, aliases = self.routes[route_id], self._configuration.history_aliases
+        segments = self.routes[route_id]
         speed_name = "values" if self._content.summary.target == "speed" else "speed"
         speeds, congestion = np.full((2, len(segments), len(HORIZONS_MIN)), np.nan)
-        for index, segment in enumerate(segments):
-            detector_id = aliases.get(segment.detector_id, segment.detector_id)
-            if position := self._positions.get(detector_id):
+        for index, position in enumerate(self._list_positions(route_id)):
+            if position:
                 block = self._decode_block(position[0])
                 for name, target in ((speed_name, speeds), ("congestion", congestion)):
                     if (values := block.get_array(name)) is not None:
@@ -116,23 +133,56 @@ class RouteCalculator:
             missing_detectors=[item.detector_id for item in compress(segments, is_missing)],
         )
 
+    def _list_positions(self, route_id: str) -> list[tuple[int, int] | None]:
+        aliases, segments = self._configuration.history_aliases, self.routes[route_id]
+        return [self._positions.get(aliases.get(x.detector_id, x.detector_id)) for x in segments]
+
+    def _select_blocks(self, route_id: str) -> tuple[bytes, ...]:
+        return tuple(self._content.blocks[x[0]] for x in self._list_positions(route_id) if x)
+
 
 def answer_with_forecast(
-    backend: ServingBackend, encode_reply: Callable[[SiteConfiguration, ServedForecast], bytes]
-) -> asyncio.Future[bytes]:
-    """Call `encode_reply` on a thread, with the forecast that is valid when it starts."""
+    backend: ServingBackend,
+    request: Request,
+    encode_values: Callable[[SiteConfiguration, Content], bytes],
+    add_tags: Callable[[ServedForecast, bytes], bytes],
+) -> asyncio.Future[JobResult]:
+    """Call `encode_values` on a thread, and `add_tags` when the response is written (P3-P5).
 
-    async def build_reply() -> bytes:
+    If the forecast that is valid then has another content, the request is repeated. A large
+    site's content changes with every step, so `encode_values` must cost only as much as the change.
+    """
+
+    def finish_response(content: Content, values: bytes) -> bytes | None:
+        if (forecast := backend.get_forecast()) and forecast.content.parts == content.parts:
+            return add_tags(forecast, values)
+        if request.attempt_count < MAX_ATTEMPT_COUNT:
+            return None
+        message = (
+            f"the forecast changed during each of {MAX_ATTEMPT_COUNT} computations of this "
+            "response; repeat the request, or use /v1/forecast or /v1/routes/ROUTE_ID"
+        )
+        error = HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
+        return encode_error_response(error)
+
+    async def compute_values() -> JobResult:
         while (forecast := backend.get_forecast()) is None:
             if (future := backend.wait_for_forecast()) is None:
                 return encode_error_response(_build_unavailable_error())
             await asyncio.shield(future)
-        return await asyncio.to_thread(encode_reply, backend.configuration, forecast)
+        request.attempt_count += 1
+        values = await asyncio.to_thread(encode_values, backend.configuration, forecast.content)
+        return partial(finish_response, forecast.content, values)
 
-    return asyncio.create_task(build_reply())
+    return asyncio.create_task(compute_values())
 
 
 def build_route_endpoints(backend: ServingBackend) -> list[Endpoint]:
+    results = RouteCache()
+
+    def encode_routes(configuration: SiteConfiguration, content: Content) -> bytes:
+        return json.encode(RouteCalculator(configuration, content).compute_routes(results))
+
     def get_route(call: ServerCall) -> Struct | Retry:
         route_id = unquote(call.request.path.split(b"/", 3)[3])
         if route_id not in backend.configuration.documents.get(read_routes, {}):
@@ -142,11 +192,11 @@ def build_route_endpoints(backend: ServingBackend) -> list[Endpoint]:
             if (future := backend.wait_for_forecast()) is None:
                 raise _build_unavailable_error()
             return Retry(future)
-        times = RouteCalculator(backend.configuration, forecast).compute_route(route_id)
+        times = RouteCalculator(backend.configuration, forecast.content).compute_route(route_id)
         return RouteForecast(**_list_tags(forecast), **asdict(times))
 
-    def list_routes(call: ServerCall) -> asyncio.Future[bytes]:
-        return answer_with_forecast(backend, _encode_routes)
+    def list_routes(call: ServerCall) -> asyncio.Future[JobResult]:
+        return answer_with_forecast(backend, call.request, encode_routes, _add_tags)
 
     return [
         Endpoint(
@@ -156,7 +206,7 @@ def build_route_endpoints(backend: ServingBackend) -> list[Endpoint]:
             thread="server",
             summary="The travel times of all routes",
             response=RouteList,
-            other_statuses={503: NOT_SERVING},
+            other_statuses={503: NOT_COMPUTED},
         ),
         Endpoint(
             path=ROUTE_PATH,
@@ -169,10 +219,8 @@ def build_route_endpoints(backend: ServingBackend) -> list[Endpoint]:
     ]
 
 
-def _encode_routes(configuration: SiteConfiguration, forecast: ServedForecast) -> bytes:
-    calculator = RouteCalculator(configuration, forecast)
-    routes = list(map(calculator.compute_route, calculator.routes))
-    return encode_response(json.encode(RouteList(**_list_tags(forecast), routes=routes)))
+def _add_tags(forecast: ServedForecast, routes: bytes) -> bytes:
+    return encode_response(json.encode({**_list_tags(forecast), "routes": Raw(routes)}))
 
 
 def _list_tags(forecast: ServedForecast) -> dict[str, Any]:

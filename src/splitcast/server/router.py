@@ -11,7 +11,7 @@ import msgspec
 from splitcast.http.authentication import Grant, Permission, TokenVerifier
 from splitcast.http.cors import encode_cors_headers, encode_options_response
 from splitcast.http.endpoint import Endpoint, Retry, ServerCall
-from splitcast.http.job_queue import JobQueue, StartJob
+from splitcast.http.job_queue import JobQueue, JobResult, StartJob
 from splitcast.http.large_response import LargeResponse
 from splitcast.http.limits import ApiCounters
 from splitcast.http.openapi import build_openapi_document
@@ -26,6 +26,7 @@ from splitcast.http.responses import (
 from splitcast.http.stall_detector import StallDetector
 from splitcast.server.backend import ServingBackend
 from splitcast.server.forecast_endpoint import ForecastService
+from splitcast.server.forecast_metrics import build_metrics_endpoint
 from splitcast.server.forecast_stream import EventStream, StreamHub
 from splitcast.server.head_cache import HeadCache
 from splitcast.server.route_endpoints import ROUTE_PATH, build_route_endpoints
@@ -41,7 +42,7 @@ MAX_CONCURRENT_MAIN_REQUESTS = 8  # of one extra server
 RATE_ERROR_DELAY_S = 0.25  # a 429 costs as much as a forecast, so a prompt one would limit nothing
 DIAGNOSTIC_PATHS = (b"/v1/status", b"/metrics")
 
-Response = bytes | LargeResponse | asyncio.Future[bytes] | Retry | EventStream
+Response = bytes | LargeResponse | asyncio.Future[JobResult] | Retry | EventStream
 
 
 class Router:
@@ -78,7 +79,7 @@ class Router:
         self.file_endpoints = self._build_file_endpoints()
         self._add_routes(self.file_endpoints)
         self.add_endpoints([*self._forecasts.build_endpoints(), LIVENESS_ENDPOINT])
-        self.add_endpoints(build_route_endpoints(backend))
+        self.add_endpoints([*build_route_endpoints(backend), build_metrics_endpoint(backend)])
         self._openapi_response = b""
         self.reload_configuration(verifier)
 
@@ -191,8 +192,8 @@ class Router:
                 raise _build_access_error() from None
             raise
 
-    def _submit_job(self, endpoint: Endpoint, request: Request) -> asyncio.Future[bytes]:
-        start_job: StartJob = partial(self._backend.forward_request, request)
+    def _submit_job(self, endpoint: Endpoint, request: Request) -> asyncio.Future[JobResult]:
+        start_job = cast(StartJob, partial(self._backend.forward_request, request))
         if endpoint.thread == "server":
             start_job = cast(StartJob, partial(endpoint.handler, ServerCall(request)))
         request.raw_bytes = b""
@@ -244,5 +245,5 @@ def _start_reading(
     return asyncio.get_running_loop().run_in_executor(None, read_response, call.request.path)
 
 
-def _delay_response(response: bytes) -> asyncio.Future[bytes]:
+def _delay_response(response: bytes) -> asyncio.Future[JobResult]:
     return asyncio.create_task(asyncio.sleep(RATE_ERROR_DELAY_S, response))

@@ -14,8 +14,6 @@ from splitcast.schema.descriptions import describe
 from splitcast.schema.forecast_schema import ReadinessQuery
 from splitcast.schema.status import SiteStatus
 from splitcast.server.backend import SiteBackend
-from splitcast.server.forecast_metrics import encode_forecast_metrics
-from splitcast.server.route_endpoints import NOT_SERVING, answer_with_forecast
 
 
 class Probe(Struct):
@@ -57,9 +55,6 @@ def build_site_endpoints(
 
     def get_metrics(call: ServerCall) -> asyncio.Future[bytes]:
         return asyncio.create_task(build_metrics(backend.get_status()))
-
-    def get_forecast_metrics(call: ServerCall) -> asyncio.Future[bytes]:
-        return answer_with_forecast(backend, encode_forecast_metrics)
 
     def get_status(call: ServerCall) -> SiteStatus:
         return backend.get_status()
@@ -108,14 +103,5 @@ def build_site_endpoints(
             thread="server",
             summary="Prometheus metrics",
             other_response_types=("text/plain",),
-        ),
-        Endpoint(
-            path="/metrics/forecasts",
-            permission="read",
-            handler=get_forecast_metrics,
-            thread="server",
-            summary="Forecasts, congestion probabilities and travel times as Prometheus gauges",
-            other_response_types=("text/plain",),
-            other_statuses={503: NOT_SERVING},
         ),
     ]
