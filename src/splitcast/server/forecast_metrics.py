@@ -3,10 +3,12 @@
 A site of 20,000 detectors has 180,000 samples, so they are formatted without an object for each.
 """
 
+import asyncio
 import math
 from collections.abc import Iterable, Iterator, Sequence
 
-from splitcast.http.endpoint import Endpoint
+from splitcast.http.endpoint import Endpoint, ServerCall
+from splitcast.http.job_queue import JobResult
 from splitcast.http.responses import encode_response
 from splitcast.ipc.forecast_content import Content, decode_block, decode_detector_table
 from splitcast.ipc.shared_publication import ServedForecast
@@ -74,11 +76,15 @@ class _ValueEncoder:
 
 
 def build_metrics_endpoint(backend: ServingBackend) -> Endpoint:
-    encode_values = _ValueEncoder().encode_values
+    encoder = _ValueEncoder()
+
+    def get_forecast_metrics(call: ServerCall) -> asyncio.Future[JobResult]:
+        return answer_with_forecast(backend, call.request, encoder.encode_values, _add_tags)
+
     return Endpoint(
         path="/metrics/forecasts",
         permission="read",
-        handler=lambda call: answer_with_forecast(backend, call.request, encode_values, _add_tags),
+        handler=get_forecast_metrics,
         thread="server",
         summary="Forecasts, congestion probabilities and travel times as Prometheus gauges",
         other_response_types=("text/plain",),
