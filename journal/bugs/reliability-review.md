@@ -67,3 +67,8 @@ The site had 24 detectors of PEMS04, with earlier faults at 7 of them. Release 0
 - A queue that moved upstream, a closure with a detour, a holiday and a night with 0 to 2 vehicles were followed, without a doubt.
 - The export had all 170,705 flows unchanged.
 - The long reason pushed the dashboard's column of start times out of view.
+
+## Left: a masked probe in `benchmarks.large_site`
+Its event `import_old_day` writes a wrong day for 100 detectors, so a site of 200 then has a doubted share of 0.5%. A later freshness probe raises one flow about 27-fold
+without its occupancy, and can be masked, which the benchmark reports as a delay of 10 s. On that site's readings, 67 of 67 such probes were masked. None was without the
+imported day, or with an occupancy that rises too. The product is right, and the probe should post occupancies.
