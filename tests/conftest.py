@@ -2,7 +2,7 @@ import signal
 
 import pytest
 
-from tests.support.cluster import release_ports
+from tests.support.cluster import scope_port_reservations
 
 pytest_plugins = ["tests.support.api_fixtures"]
 
@@ -16,6 +16,13 @@ for number, handler in [
 
 
 @pytest.fixture(scope="module", autouse=True)
+def module_port_reservations():
+    with scope_port_reservations():
+        yield
+
+
+@pytest.fixture(autouse=True)
 def port_reservations():
-    yield
-    release_ports()
+    """pytest sets up a module's fixtures before this one, so their ports outlast the test."""
+    with scope_port_reservations():
+        yield

@@ -21,7 +21,6 @@ from splitcast.settings.subscription import read_subscription, write_subscriptio
 from tests.support.cluster import (
     create_two_site_region,
     get_json,
-    release_ports,
     reserve_ports,
     run_cluster,
     start_command,
@@ -45,8 +44,6 @@ from tests.support.replicas import list_replicas
 @pytest.fixture(autouse=True)
 def working_directory(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    yield
-    release_ports()
 
 
 def list_problem_codes(site):

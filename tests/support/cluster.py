@@ -50,7 +50,8 @@ def wait_until(predicate, timeout_s=60.0, description=None):
 def reserve_ports(port_count, allow_time_wait=True):
     """Return the first of `port_count` consecutive free ports.
 
-    The port before them stays bound until `release_ports`, which excludes other test processes.
+    The port before them stays bound, which excludes other test processes, until the test ends or,
+    for a module's fixture, the module.
     A program that binds without SO_REUSEADDR needs `allow_time_wait=False`.
     """
     assert port_count < PORT_BLOCK_SIZE
@@ -69,9 +70,15 @@ def reserve_ports(port_count, allow_time_wait=True):
     raise AssertionError(f"no block of {port_count} free ports in {PORT_BLOCKS}")
 
 
-def release_ports():
-    while _port_reservations:
-        os.close(_port_reservations.pop())
+@contextmanager
+def scope_port_reservations():
+    """At the end of the block, release the ports that were reserved in it."""
+    outer_count = len(_port_reservations)
+    try:
+        yield
+    finally:
+        while len(_port_reservations) > outer_count:
+            os.close(_port_reservations.pop())
 
 
 def run_command(*arguments, check=True, **options):
