@@ -204,7 +204,7 @@ def test_small_load_is_checked_and_its_region_can_be_reused(tmp_path):
 
         assert figures["request_count"] == pytest.approx(800, rel=0.2)
         counts = ("error_count", "violation_count", "failed_site_count", "failed_post_count")
-        assert [figures[key] for key in counts] == [0] * 4
+        assert [figures[key] for key in counts] == [0] * 4, figures["notes"] + figures["violations"]
         assert figures["hub_connection_fraction"] == 1
         assert figures["backfill_s"] > 0
         assert figures["min_edge_batches_per_min"] is None  # 4 s hold no complete batch

@@ -41,10 +41,14 @@ def test_new_worker_and_late_imports_use_the_running_release(tmp_path, is_delete
         (worker,) = psutil.Process(process.pid).children()
         worker.kill()
         wait_until(lambda: get_json(site, "/v1/status")["incarnation"] != incarnation, 20)
+        new_incarnation = get_json(site, "/v1/status")["incarnation"]
 
         reading = {"timestamp": int(time.time()) // 60 * 60 - 120, "detector_id": "a0", "flow": 7}
-        reply = send_request(site, "/v1/readings", {"readings": [reading]}).json()
+        post = partial(send_request, site, "/v1/readings", {"readings": [reading]})
+        # A new worker publishes its status just before it accepts calls.
+        reply = wait_until(lambda: (response := post()).status != 503 and response, 20).json()
         assert reply.get("accepted") == 1, reply
+        assert get_json(site, "/v1/status")["incarnation"] == new_incarnation
         # The XML reader and the metrics are imported at their first use.
         assert send_request(site, "/v1/readings", "<unknown/>", "application/xml").status == 400
         assert b"splitcast_step" in send_request(site, "/metrics").body

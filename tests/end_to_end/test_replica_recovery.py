@@ -19,6 +19,7 @@ from splitcast.settings.replica_settings import (
     read_replica_settings,
     write_replica_settings,
 )
+from splitcast.storage.replica_log import witness
 from splitcast.system.files import replace_file
 from tests.support.cluster import (
     get_json,
@@ -92,7 +93,9 @@ def test_changes_that_a_crashed_trainer_never_committed_have_no_effect(site):
     listing = json.loads(run_command("site", "changes", trainer.directory, "--json").stdout)
     change_id = listing["changes"][-1]["change_id"]
     for follower in followers:  # they renew the trainer's lease, and write nothing
-        limits = 0, resource.RLIM_INFINITY
+        # The limit also applies to the witness in /dev/shm. At 0, a commit in progress would lose
+        # it, the restart would count as a reboot, and the election would need the trainer too.
+        limits = witness.NUMBER_SIZE, resource.RLIM_INFINITY
         psutil.Process(site.get_pid(follower)).rlimit(resource.RLIMIT_FSIZE, limits)
     with ThreadPoolExecutor() as executor:
         post = executor.submit(post_reading, trainer, TIMESTAMP + 60, 54)
