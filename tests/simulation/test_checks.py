@@ -1,6 +1,5 @@
 """Each check must catch an engine with a deliberate bug."""
 
-import dataclasses
 import math
 
 import pytest
@@ -68,7 +67,7 @@ def tag_with_own_step(original, self, step, forecaster, messages, now):
 
 @patch_function(ForecastPublisher, "publish")
 def never_expire_forecasts(original, self, publication):
-    original(self, dataclasses.replace(publication, expiry_region_time=math.inf))
+    original(self, replace(publication, expiry_region_time=math.inf))
 
 
 @patch_function(ForecastPublisher, "prepare_publication")
