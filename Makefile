@@ -27,8 +27,10 @@ demo: .venv/installed-runtime
 	$(BIN)/splitcast demo $(if $(PORT),--port $(PORT))
 
 # Two workers per usable core, since the end-to-end tests mostly wait for steps.
+# The files start in the order that tests/conftest.py gives them.
 test: install
-	$(BIN)/pytest -ra --numprocesses $$((2 * $$(nproc))) --maxprocesses 8 --dist loadfile
+	$(BIN)/pytest -ra --numprocesses $$((2 * $$(nproc))) --maxprocesses 8 --dist loadfile \
+		--no-loadscope-reorder
 
 lint: install
 	$(BIN)/ruff check .

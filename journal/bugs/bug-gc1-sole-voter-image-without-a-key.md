@@ -17,4 +17,4 @@ prevote has only the epoch and the last log position. With it, the image also st
 Rejected: The image could compare its key with the one in a caller's chain of endorsements. That is a second way to detect an old
 disk, and fails if the chain does not contain the image's replica.
 
-Test: `tests/end_to_end/test_outdated_replicas.py::test_image_of_a_sole_voter_confirms_nothing_beside_later_voters`.
+Test: `tests/end_to_end/test_replica_images.py::test_image_of_a_sole_voter_confirms_nothing_beside_later_voters`.

@@ -27,9 +27,9 @@ What remains: after a reboot, an image that neither a neighbor nor a replica rea
 possible. Its disk, its memory and its messages equal those of a site that never got replicas and reboots during an outage, which
 must keep working (P8). There is also no notice once the first replica is removed. The posts stay on its disk.
 
-Test: `tests/end_to_end/test_outdated_replicas.py::test_image_from_before_the_first_replica_confirms_nothing`, its
+Test: `tests/end_to_end/test_replica_images.py::test_image_from_before_the_first_replica_confirms_nothing`, its
 variant `_without_a_neighbor`, `test_isolated_image_confirms_nothing_before_a_reboot`, the expected failure `_in_isolation`,
  and `tests/replication/test_node.py`.
 
 Since 0.7.0: docs/replicas.md states the rest as a limit. A test of that limit replaces the expected failure. The text above describes 0.6.0.
-Test: `tests/end_to_end/test_outdated_replicas.py::test_isolated_image_keeps_its_posts_until_a_replica_stops_it`.
+Test: `tests/end_to_end/test_replica_images.py::test_isolated_image_keeps_its_posts_until_a_replica_stops_it`.

@@ -11,10 +11,15 @@ from splitcast.admin.document_editing import ReadingWriter
 from splitcast.ingest.samples.timestamps import format_timestamp
 from splitcast.storage.readings.changes import ChangePlanner, run_operations
 from splitcast.storage.readings.store import ReadingStore
-from tests.end_to_end.test_outdated_replicas import add_replica
 from tests.support.cluster import wait_until, wait_until_mode
 from tests.support.readings import create_block
-from tests.support.replicas import export_readings, post_reading, run_site, wait_for_roles
+from tests.support.replicas import (
+    add_replica,
+    export_readings,
+    post_reading,
+    run_site,
+    wait_for_roles,
+)
 
 
 def test_import_across_the_first_addition_reaches_both_replicas(tmp_path):

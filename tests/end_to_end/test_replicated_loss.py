@@ -5,9 +5,8 @@ import signal
 from pathlib import Path
 
 from splitcast.storage.readings.loss_report import LOSS_FILE
-from tests.end_to_end.test_outdated_replicas import list_problem_codes, stop_replicas
 from tests.support.cluster import get_json, run_command, wait_until
-from tests.support.replicas import run_site, wait_for_roles
+from tests.support.replicas import list_problem_codes, run_site, stop_replicas, wait_for_roles
 from verification.signals import signal_site
 
 

@@ -8,7 +8,9 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from types import SimpleNamespace
 
+import psutil
 from msgspec import json, msgpack
+from msgspec.structs import replace
 
 from splitcast.cluster.inventory import build_inventory
 from splitcast.errors import StorageError
@@ -17,12 +19,15 @@ from splitcast.settings.replica_settings import read_replica_settings
 from tests.support.cluster import (
     create_two_site_region,
     get_json,
+    reserve_ports,
     run_command,
     send_request,
     start_command,
     wait_until,
 )
 from verification.signals import signal_site
+
+TIMESTAMP = int(time.time()) // 60 * 60 - 86_400
 
 
 def list_replicas(cluster, site_id):
@@ -147,3 +152,33 @@ def wait_for_problem(replica, code, subject):
         return [(problem["code"], problem["subject"]) for problem in details]
 
     wait_until(lambda: (code, get_name(subject)) in list_problems(), description=code)
+
+
+def confirm_reading(replica, flow, timestamp=TIMESTAMP):
+    wait_until(lambda: post_reading(replica, timestamp, flow).status == 200)
+
+
+def get_refusal(*arguments):
+    result = run_command(*arguments, check=False)
+    assert result.returncode == 1
+    return result.stderr
+
+
+def list_problem_codes(replica):
+    return [each["code"] for each in get_status(replica).get("problem_details", [])]
+
+
+def stop_replicas(site, *replicas):
+    """Unlike after a kill, their logs then record what their stores hold."""
+    for replica in replicas:
+        psutil.Process(site.get_pid(replica)).terminate()
+        site.wait_for_exit(replica)
+
+
+def add_replica(site, source, directory, *options):
+    port = reserve_ports(4)
+    options += "--host", "127.0.0.1", "--base-port", port
+    run_command("replica", "add", source.directory, directory, *options)
+    added = replace(source, directory=str(directory), url=f"http://127.0.0.1:{port + 1}")
+    site.start_replicas(added)
+    return added
