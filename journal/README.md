@@ -167,5 +167,6 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [Known wrong answers before 0.5.0](wrong-answers.md)
 - [How 0.6.0 was tested](correctness-testing.md)
 - [Tests that depend on the time of day](time-of-day-in-tests.md)
+- [Tests that failed on a busy machine](suite-under-load.md)
 - [What the fixes of 0.6.0 cost](correctness-costs.md)
 - [What the rules of 0.7.0 did to the known bugs](rules-for-0.7.0.md)
