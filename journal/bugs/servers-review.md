@@ -29,6 +29,19 @@ in a median of 0.14 s and at most 0.95 s, and no step went backward.
 A large `/v1/forecast` is as in 0.6.0, by the code of both. That release gave the whole body to the transport after the check, and the kernel took it as the client read. Now the head is written
 after the check, and the chunks come from the rows and tags of that moment. In both, the last byte leaves when the client has read the others.
 
+## A new server's first requests
+`benchmarks.busy_site clients` with 20,000 detectors gave a p99 of 136 ms for small requests, at a median of 0.3 ms. A process built its detector table (36 ms of CPU time), its layout (7 ms) and
+each block's first entries (58 ms in all) within its first requests, and the clients that it had already accepted waited for that. A full garbage collection takes 4 ms, so that was a wrong guess.
+
+An extra server now does that work before it accepts a connection. With `--servers 2`, 3,000 clients, two client processes and 5,000 requests a second for 6 s, on a busy machine:
+
+| | Small requests: p99, maximum | Whole site: p99, maximum |
+|---|---|---|
+| Before, two runs | 13 and 20 ms, 83 and 92 ms, all in the first 0.25 s | 33 and 23 ms, 139 and 169 ms |
+| After, three runs | 1.5 to 2.1 ms, 8 to 9 ms | 17 to 21 ms, 26 to 28 ms |
+
+The main server starts without a forecast, so it still pays once, at its first requests. A new origin costs each process about 30 ms, and none of these runs had one.
+
 ## Tried without a finding
 - A site of 500 detectors in several blocks, with three replicas of three servers each, under posts, kills of extra servers, a paused trainer, a revocation during that
   pause, and a killed neighbor. In 6,527 responses, no step went backward, no input was over 3 steps old, and responses with one `ETag` had the same values and flags in every

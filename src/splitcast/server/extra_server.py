@@ -182,6 +182,7 @@ class ExtraServer(ExtraServerInterface):
         api.set_certificate(state.certificate)
         if self._hold:  # a change since the call
             api.hold_requests(self._hold)
+        api.router.render_default_layout()  # before any client can wait for it
         self._listener = api.start(socket.socket(fileno=arguments.listener_descriptor))
         channel.add_target(self)
         channel.send_notification(MainServerInterface.report_start)

@@ -41,6 +41,12 @@ class ForecastService:
         if (manifest := self._backend.configuration.manifest) != self.encoder.manifest:
             self.encoder = ForecastEncoder(manifest)
 
+    def render_default_layout(self) -> None:
+        """Do the work of a process's first requests, which is 0.1 s at 20,000 detectors."""
+        if forecast := self._backend.get_forecast():
+            self.encoder.set_forecast(forecast)
+            self.encoder.get_site_rows(DEFAULT_VARIANT)
+
     def answer_query(
         self, query: bytes, known_tags: bytes | None = None
     ) -> bytes | LargeResponse | Retry:

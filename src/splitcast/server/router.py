@@ -94,6 +94,9 @@ class Router:
         self.head_cache.clear()
         self.streams.reload_configuration()
 
+    def render_default_layout(self) -> None:
+        self._forecasts.render_default_layout()
+
     def discard_jobs(self) -> None:
         for queue in self._queues.values():
             queue.discard_jobs()
