@@ -29,7 +29,7 @@ demo: .venv/installed-runtime
 # Two workers per usable core, since the end-to-end tests mostly wait for steps.
 # The files start in the order that tests/conftest.py gives them.
 test: install
-	$(BIN)/pytest -ra --numprocesses $$((2 * $$(nproc))) --maxprocesses 8 --dist loadfile \
+	$(BIN)/pytest -ra --numprocesses $$((2 * $$(nproc))) --maxprocesses 12 --dist loadfile \
 		--no-loadscope-reorder
 
 lint: install
