@@ -76,6 +76,23 @@ Even this fails nearly every row, so the size of the hub is not the only obstacl
 The generator submitted 4.2, 2.3 and 3.9% of its requests over 1 ms late, so it failed its own check, although its busiest process used 76% of a
 core at most. The cause is unknown; the hub's reconnecting clients are a guess. It must pass before a run of the product can count.
 
+## Null forecasts during a first start
+
+A full run of 7fd025c5 on an idle machine, with `--start-timeout 300`, reported 951,857 violations. Those printed were all `INVALID_VALUE` at the hub, which was short of CPU time.
+The guess was that they came from blocks that were not loaded yet. The run's record is gone, so it was tested on a site of 2,000 detectors, on 2 busy cores, in the first 50 s of its first start.
+
+| Client | Responses with status 200 | Result |
+|---|---|---|
+| The former generator | 1,702 | 1,484 had `INVALID_VALUE`. |
+| The generator that knows `warming_up`, at the same time | 1,712 | 1,498 had `NOT_LOADED`, and none had another defect. |
+| A script: the whole site and 1, 5 or 100 detectors; without `include`, with each value, and with all | 6,000 | 5,451 had a `null` forecast, and every such detector had the flag. |
+
+So the product behaves as documented, and this very likely explains the run, although its other violations were never seen. The benchmark had two faults.
+
+- It counted such a `null` as a violation of P3. Now the site counts as not serving, which fails the service level too. A fault test still fails on it, and a restarted site does not serve until its blocks are loaded.
+- Its start waited only for the mode `joint`, which this site had after 6.4 s, with all forecasts still `null`. Now it also waits for a forecast of every detector that has readings.
+  After `--start-timeout` it still measures whatever runs.
+
 ## Ways in which the benchmark could have flattered
 
 | Trap | What it does instead |

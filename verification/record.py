@@ -74,6 +74,7 @@ class Defect(IntFlag):
     WRONG_MODE = 64
     STEP_BACKWARD = 128
     NO_READINGS = 256  # null for a detector with that flag; correct only after an empty disk
+    NOT_LOADED = 512  # null for a detector with the flag warming_up: its block is not loaded yet
 
 
 class StatusPoll(msgspec.Struct, frozen=True):

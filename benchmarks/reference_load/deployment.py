@@ -69,13 +69,23 @@ def is_joint(site: Site, exited_ids: set[str]) -> bool:
     return status == 200 and exited_ids.issuperset(reply["missing_neighbors"])
 
 
+def has_all_forecasts(site: Site) -> bool:
+    """Return whether every detector that has readings is forecast, so all blocks are loaded."""
+    with SiteClient(site) as client:
+        status, reply = client.send_request("/v1/forecast")
+    if status != 200:
+        return False
+    null_ids = {key for key, values in reply["forecasts"].items() if None in values}
+    return null_ids.issubset(reply["detector_flags"].get("no_readings", ()))
+
+
 def wait_until_joint(
     directory: Path,
     supervisor: subprocess.Popen,
     log_path: Path,
     timeout_s: float = JOINT_TIMEOUT_S,
 ) -> tuple[Region, float | None]:
-    """Return the region, and the seconds until every site had been joint.
+    """Return the region, and the seconds until every site had been joint with all forecasts.
 
     These are None after timeout_s, or if a site has exited. No other site waits for that one.
     """
@@ -90,7 +100,11 @@ def wait_until_joint(
         inventory = read_inventory([directory / "cluster.json"])
         exited_ids = {key for key, entry in inventory.items() if not entry.get("pid")}
         pending = [site for site in region.sites if site.site_id not in joint_ids | exited_ids]
-        joint_ids |= {site.site_id for site in pending if is_joint(site, exited_ids)}
+        joint_ids |= {
+            site.site_id
+            for site in pending
+            if is_joint(site, exited_ids) and has_all_forecasts(site)
+        }
         if joint_ids and len(joint_ids | exited_ids) == len(region.sites):
             break
     elapsed_s = time.monotonic() - start

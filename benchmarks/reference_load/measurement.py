@@ -25,11 +25,11 @@ from benchmarks.reference_load.sampling import (
     summarize_samples,
 )
 from verification.checks.findings import Finding
-from verification.checks.responses import check_responses
+from verification.checks.responses import SERVING, check_responses
 from verification.checks.timeline import Timeline, load_timeline
 from verification.latency import build_histogram, summarize_histogram
 from verification.load_generator.runner import RunningLoad, SiteLoad, Workload, generate_load
-from verification.record import NEIGHBOR_UNUSED, RECORDED_NEIGHBOR_COUNT
+from verification.record import NEIGHBOR_UNUSED, RECORDED_NEIGHBOR_COUNT, Defect
 from verification.region import Region
 
 FRESHNESS_PROBE_COUNT = 20
@@ -92,6 +92,12 @@ def get_neighbor_use(timeline: Timeline, site_ids: set[str], served_ids: Iterabl
         used_count += int(np.maximum(further_counts - other_count, 0).sum())
         possible_count += len(responses) * len(columns)
     return used_count / possible_count if possible_count else 1.0
+
+
+def find_loading_sites(region: Region, requests: np.ndarray) -> list[str]:
+    """Return the ids of the sites that answered any of `requests` without a requested block."""
+    indexes = requests["site_index"][requests["defects"] & Defect.NOT_LOADED != 0]
+    return [region.sites[index].site_id for index in np.unique(indexes)]
 
 
 @contextmanager
@@ -173,12 +179,18 @@ def measure_region(
     latency = summarize_histogram(build_histogram(requests))
     freshness_s = list(freshness_s)
     max_freshness_s, max_post_to_forecast_s = np.max(freshness_s, axis=0)
-    findings = scenario.check_promises(timeline)
+    findings = [item for item in scenario.check_promises(timeline) if item.promise != SERVING]
+    sample_figures = summarize_samples(region, before, after)
+    failed_ids = sorted(
+        {*sample_figures["failed_site_ids"], *find_loading_sites(whole_region, requests)}
+    )
     return {
         **latency,
         **surge_figures,
         **summarize_restart(timeline.requests, killed_indexes, kill.result()),
-        **summarize_samples(region, before, after),
+        **sample_figures,
+        "failed_site_ids": failed_ids,
+        "failed_site_count": len(failed_ids),
         "error_fraction": latency["error_count"] / max(1, latency["request_count"]),
         "neighbor_use_fraction": get_neighbor_use(timeline, set(sites), sites),
         "late_probes": [

@@ -8,7 +8,7 @@ from contextlib import suppress
 
 import numpy as np
 
-from verification.record import MODES
+from verification.record import MODES, Defect
 from verification.region import Region
 
 MIN_DOWNTIME_S = 0.5  # an earlier request may have reached a site before its signal
@@ -36,7 +36,7 @@ def summarize_restart(requests: np.ndarray, indexes: list[int], kill_time: float
     if not indexes:
         return {}
     sent_s = requests["scheduled_us"] / 1e6 - kill_time
-    is_served = requests["status"] == 200
+    is_served = (requests["status"] == 200) & (requests["defects"] & Defect.NOT_LOADED == 0)
     is_joint = is_served & (requests["mode"] == MODES.index("joint"))
     figures = {}
     for name, is_good in (("restart_serving_s", is_served), ("restart_joint_s", is_joint)):

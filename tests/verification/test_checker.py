@@ -262,6 +262,13 @@ def test_null_forecast_is_allowed_only_after_an_empty_disk(tmp_path, fault_step,
     assert ("P3" in result["violated_promises"]) == is_violated
 
 
+def test_unloaded_block_fails_the_run_without_a_broken_promise(tmp_path):
+    def serve_null(site):
+        site.requests["defects"][50] = record.Defect.NOT_LOADED
+
+    assert check_changed_record(tmp_path, serve_null, [])["violated_promises"] == ["serving"]
+
+
 @pytest.mark.parametrize("first_failure", [9, 30])
 def test_site_counts_as_healthy_5_s_after_its_restart_even_if_it_has_not_served(
     tmp_path, first_failure

@@ -27,6 +27,16 @@ from verification.region import Region, Replica, Site
 DETECTORS = ["a", "b/1", "c d"]
 DESCENDING_STEPS = count(1_000_000, -1)
 LOCAL_ONLY = {"mode": "local_only", "neighbor_steps": {}, "missing_neighbors": ["x", "y"]}
+
+
+def answer_with_nulls(**detector_flags):
+    def change_reply(reply):
+        forecasts = {key: [None] * 3 for key in reply.pop("forecasts")}
+        reply.update(detector_flags=detector_flags, forecasts=forecasts)
+
+    return change_reply
+
+
 # site_id: (expected defect, change to a correct response)
 CASES = {
     "correct": (Defect(0), lambda reply: None),
@@ -43,6 +53,12 @@ CASES = {
     "null_value": (
         Defect.INVALID_VALUE,
         lambda reply: reply.update(forecasts={key: [1, None, 2] for key in reply["forecasts"]}),
+    ),
+    "not_loaded": (Defect.NOT_LOADED, answer_with_nulls(warming_up=DETECTORS)),
+    "flag_of_another_detector": (Defect.INVALID_VALUE, answer_with_nulls(warming_up=["z"])),
+    "no_readings": (
+        Defect.NO_READINGS,
+        answer_with_nulls(warming_up=DETECTORS, no_readings=DETECTORS),
     ),
     "infinite_value": (
         Defect.MALFORMED,

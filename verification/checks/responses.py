@@ -10,6 +10,7 @@ from verification.record import NEIGHBOR_UNUSED, Defect
 from verification.region import Region
 
 MAX_STALENESS = 3
+SERVING = "serving"  # a `Finding.promise` that fails a run, but is none of P1 to P6
 SHAPE_DEFECTS = (
     Defect.MALFORMED
     | Defect.WRONG_SITE
@@ -22,6 +23,7 @@ DEFECT_CHECKS = (
     ("P3", "each neighbor is either tagged or named as missing", Defect.WRONG_NEIGHBORS),
     ("P4", "neighbor tags are within 3 steps of the site's step", Defect.STALE_NEIGHBOR),
     ("P4", "mode agrees with the neighbors used", Defect.WRONG_MODE),
+    (SERVING, "the blocks of the requested detectors are loaded", Defect.NOT_LOADED),
 )
 
 

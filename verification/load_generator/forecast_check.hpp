@@ -84,8 +84,11 @@ class ForecastCheck {
 
   void read_flags(JsonReader& reader) {
     reader.read_object([&](std::string_view flag) {
-      if (flag != "no_readings") return reader.skip_value();
-      reader.read_array([&] { detectors_without_readings.insert(reader.read_string()); });
+      if (flag == "no_readings")
+        reader.read_array([&] { detectors_without_readings.insert(reader.read_string()); });
+      else if (flag == "warming_up")
+        reader.read_array([&] { detectors_warming_up.insert(reader.read_string()); });
+      else reader.skip_value();
     });
   }
 
@@ -133,8 +136,9 @@ class ForecastCheck {
       ++value_count;
       if (reader.accept_unsigned_element()) return;
       if (reader.accept_literal("null")) {
-        bool is_flagged = detectors_without_readings.contains(detector_id);
-        record.defects |= is_flagged ? flagged_null_defect : INVALID_VALUE;
+        if (detectors_without_readings.contains(detector_id)) record.defects |= flagged_null_defect;
+        else if (!detectors_warming_up.contains(detector_id)) record.defects |= INVALID_VALUE;
+        else record.defects |= NOT_LOADED;
       } else {
         double value = reader.read_number<double>();
         flag_unless(std::isfinite(value) && value >= 0, INVALID_VALUE);
@@ -175,6 +179,6 @@ class ForecastCheck {
   RequestRecord& record;
   std::vector<int64_t> tags;
   size_t next_neighbor_index = 0;
-  std::unordered_set<std::string_view> detectors_without_readings;
+  std::unordered_set<std::string_view> detectors_without_readings, detectors_warming_up;
   unsigned seen_fields = 0;
 };

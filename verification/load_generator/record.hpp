@@ -26,6 +26,7 @@ enum Defect : uint16_t {
   WRONG_MODE = 64,
   STEP_BACKWARD = 128,
   NO_READINGS = 256,
+  NOT_LOADED = 512,
 };
 
 struct RequestRecord {
