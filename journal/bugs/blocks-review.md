@@ -15,8 +15,17 @@ backup from before a revision. A plain restart was safe, since the older ledger 
 | Ask the neighbors which digests they have received | It changes the wire, and relies on the party from which the readings are hidden. |
 | **Without a ledger, the manifest's groups count as sent. If a revision is newer than the saved step, all groups are withheld up to the start.** | Chosen. The checkpoint has the manifest's revision, and the neighbors' frames show whether the site's own manifest is outdated. |
 
-The revision also counts changes at other sites, so the rule often withholds more than it must. It does not cover a `group_size` that was changed after the saved step, or a restored site
-whose manifest is outdated and whose neighbors are all silent. A detector that was retired and added again within the lost period counts as a late one, if its readings are sent again.
+The revision also counts changes at other sites, so the rule often withholds more than it must.
+A detector that was retired and added again within the lost period counts as a late one, if its readings are sent again.
+
+A second review examined four cases that the rule did not cover. All are real, and 0.6.0 had them too, since it had the same pooling and no ledger.
+
+| Case | Result |
+|---|---|
+| A restored site has an outdated manifest, and all neighbors are silent | Fixed: without an answer, the site assumes a revision. Only `site force-recovery` leads there, and the neighbors then train less on that site for up to `history_days`. |
+| The union of the low-count groups changes | Open, as [PV1](bug-pv1-low-count-union-changes.md). |
+| A change of `group_size` is lost with the state | Open, as [PV2](bug-pv2-group-size-lost-with-state.md). |
+| Members are dead only at some times | A limit of a mean over the live members, stated in docs/privacy.md. |
 
 ## What held
 

@@ -11,16 +11,17 @@ from splitcast.model.split_network import arrange_slots
 from tests.support.engine import FIRST, INCARNATION, START_WALL, EngineDriver
 
 
-def start_site(saved_state, revision, neighbor_revision=0):
-    """Return a driver that has saved its first step."""
-    driver = EngineDriver(model=ModelConfig(low_count=0))
+def start_site(saved_state, revision, neighbor_revision=0, group_size=3):
+    """Return a driver that has saved its first step. If neighbor_revision is None, none answers."""
+    driver = EngineDriver(model=ModelConfig(low_count=0, group_size=group_size))
     driver.add_readings(START_WALL - 2 * 86400, START_WALL - 86400)
     driver.manifest = replace(driver.manifest, revision=revision)
     arguments = driver.history, driver.engine.options, saved_state, INCARNATION, driver.now
     driver.engine = Engine(driver.manifest, "s000", *arguments)
     driver.exchange = driver.engine.exchange
-    terms = replace(driver.get_terms(FIRST), manifest_revision=neighbor_revision)
-    driver.deliver_frame(FIRST, terms=terms)
+    if neighbor_revision is not None:
+        terms = replace(driver.get_terms(FIRST), manifest_revision=neighbor_revision)
+        driver.deliver_frame(FIRST, terms=terms)
     while not driver.engine.recovery.has_saved_step:
         driver.run_steps()
     return driver
@@ -71,3 +72,17 @@ def test_new_site_and_saved_site_send_the_past_after_a_revision():
     driver = start_site(SavedState(), 3, 4)
     assert count_past_slots(driver) > 0
     assert count_past_slots(start_site(SavedState(Provenance.SAVED, driver.engine.checkpoint), 5))
+
+
+def test_forced_recovery_withholds_the_past_if_no_neighbor_confirms_the_revision():
+    checkpoint = replace(start_site(SavedState(), 3).engine.checkpoint, has_uncounted_removal=True)
+    driver = start_site(SavedState(Provenance.SAVED, checkpoint), 3, None)
+    assert count_past_slots(driver) == 0
+    assert count_next_live_slots(driver) > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PV2: group_size has no revision")
+def test_lost_site_withholds_the_past_after_a_change_of_group_size():
+    sent_groups = start_site(SavedState(), 0).engine.model._network.ledger.groups
+    driver = start_site(SavedState(Provenance.LOST), 0, group_size=4)
+    assert driver.engine.model._network.ledger.groups == sent_groups or not count_past_slots(driver)

@@ -1,8 +1,12 @@
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
 from splitcast.model.config import ModelConfig
+from splitcast.model.disclosure import DisclosureRules
+from splitcast.model.features import EXPECTATION_COUNT
 from splitcast.model.network import CHANNEL_COUNT
 from splitcast.model.split_network import arrange_slots
 from splitcast.protocol.codec import FrameDecoder, FrameEncoder
@@ -153,3 +157,20 @@ def test_raised_low_count_hides_the_counts_just_above_the_default(low_count, is_
         live = region.models["a"].create_forecaster().encode_live(region.histories["a"], NOON + 300)
         embeddings.add(arrange_slots(live.embeddings, np.True_, 0)[..., :2].tobytes())
     assert (len(embeddings) <= 2) == is_hidden
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PV1: no ledger records the union")
+def test_union_of_low_count_groups_for_one_time_does_not_change_by_one_detector():
+    """The last group has 2 dead members, and one whose mean count rises past low_count."""
+    rules = DisclosureRules(np.repeat(np.eye(5, dtype=np.float32), 3, axis=0), ModelConfig())
+    is_live = np.arange(15)[None] < 13
+    inputs = SimpleNamespace(
+        has_profile=is_live,
+        has_reading=np.repeat(is_live[:, None], 3, axis=1),
+        expectations=np.zeros((1, EXPECTATION_COUNT, 15), np.float32),
+    )
+    before, after = (
+        rules.compute_pooling(inputs, np.array([3] * 12 + [mean, np.nan, np.nan])).live_weights > 0
+        for mean in (4.9, 5.1)
+    )
+    assert (before != after)[0, :, 0].sum() != 1

@@ -338,10 +338,12 @@ class Engine:
     def _withhold_unknown_groups(self, now: Instant) -> None:
         """Steps that the disk lacks may have sent the groups of a later revision (see GroupLedger).
 
+        If no neighbor has answered, the site's own manifest may be outdated too.
         The next step saves the changed model state, even without an update.
         """
         revisions = [item.terms.manifest_revision for item in self.neighbors.values() if item.terms]
-        is_revised = max([self.manifest.revision, *revisions]) > self.checkpoint.manifest_revision
+        revision = max(self.manifest.revision, max(revisions, default=math.inf))
+        is_revised = revision > self.checkpoint.manifest_revision
         if is_revised and (self._was_lost_or_restored or self.recovery.lost_span):
             self.model.withhold_groups(self.publisher.get_origin(now.wall))
             state = pack_arrays(self.model.get_state(), self.checkpoint.model_state)
