@@ -165,6 +165,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [The manual, and the review of 0.4.0](manual.md)
 - [Review before the handover](handover-review.md)
 - [Known wrong answers before 0.5.0](wrong-answers.md)
+- [Idle measurements of hubs, blocks and the small step record](idle-measurements-0.7.0.md)
 - [How 0.6.0 was tested](correctness-testing.md)
 - [Tests that depend on the time of day](time-of-day-in-tests.md)
 - [Tests that failed on a busy machine](suite-under-load.md)

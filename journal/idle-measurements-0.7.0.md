@@ -1,0 +1,40 @@
+# Idle measurements of hubs, blocks and the small step record
+
+The builders measured on a machine with a load average of 30 to 400. These runs are from a 32-vCPU AMD EPYC VM that ran nothing else.
+
+## The reference load
+
+`benchmarks.reference_load --https --site-cpus 0-7 --client-cpus 8-15 --start-cpus 0-31`, alternating with 42f09c94.
+
+| Commit | Service level | Cores | CPU per update, ms | Slowest site's updates, % | GB a day | MB | Start, s |
+|---|---|---|---|---|---|---|---|
+| 42f09c94 | 1 of 3 | 5.4, 5.5, 6.3 | 5.3, 3.8, 3.9 | 96, 92, 89 | 13 to 14 | 77 | 23 to 31 |
+| e5b3cfbf | 0 of 3 | 6.2, 5.5, 5.7 | 3.7, 3.7, 4.9 | 85, 93, 93 | 1.6 to 1.8 | 58 | 20 to 21 |
+| 42f09c94 | 0 of 3 | 5.9, 5.9, 5.8 | 4.5, 3.8, 3.9 | 93, 90, 93 | 13 to 14 | 77 | 23 to 30 |
+| f3509b21 | 0 of 3 | 6.1, 5.4, 5.9 | 4.7, 4.0, 6.6 | 88, 93, 88 | 1.8 to 1.9 | 58 | 37 to 39 |
+
+- The first comparison found a violation of P4 in every run, which no test and no smaller run had shown ([the cause](bugs/wire-review.md)). The second had none.
+- Four rewrites together gained no CPU ([the profile](step-profile.md)). The expected gains of the probes, 0.45 and 0.9 ms, did not survive the general code.
+- Between the two commits, the learned reliability arrived, which nearly doubled the first start. The second commit's CPU per update is probably higher too, but its
+  vCPUs also waited longer for the host: 16 to 19 s per run, against 4 to 10 s.
+
+## Single runs
+
+| Command | Commit | Result |
+|---|---|---|
+| `worker_restart` | a2d07fc9 | First start 112 s. All 400 joint 18.2, 17.1 and 16.7 s after their workers were killed. |
+| `hub_edges DIR 100 --duration 75` | a2d07fc9 | 100% fresh inputs, 15 batches a minute on the worst edge, 21.2 ms per step, no violation |
+| `busy_site throughput --duration 8` | a2d07fc9 | 156,000, 169,000 and 168,000 requests/s, which is 0.98 to 1.13 times nginx. So nginx misses 250,000 on these cores too. |
+| `busy_site clients` | c1bd1a46 | p99 12.7 ms; at the hub 136 ms, and 295 ms for the whole site |
+| `large_site --detectors 20000 --site-cpus 0-3` | c1bd1a46 | It ended without figures, because the old correction got 503 after 5 s. |
+| `reference_load --national --site-cpus 0-15 --client-cpus 16-27 --start-cpus 0-31 --duration 75 --start-timeout 300 --idle 5` | 7fd025c5 | 14.4 cores, p99 2.1 s, 2.8% errors, 1% of the neighbors used, 1.5% of the slowest site's updates, and 2% of the hub's connections open |
+
+The national run counted 951,857 invalid responses. Those printed were the hub's, and very likely blocks that were still `warming_up` ([the check](national-load.md)). Only a new run can prove that.
+Its vCPUs waited 552 s for the host in all, and no profile was taken.
+
+## What to do first
+
+1. Profile the national load on an idle machine, after the hub has loaded. Its servers alone may leave too little of 16 cores for the workers.
+2. Make a scattered post cost only its own detectors, and not every block that it touches.
+3. Make the first screening cheaper, or let the reliability check of old days follow the start.
+4. Cut the minute's burst, which decides the reference load's service level.
