@@ -18,7 +18,9 @@ The builders measured on a machine with a load average of 30 to 400. These runs 
 - Between the two commits, the learned reliability arrived, which nearly doubled the first start. The second commit's CPU per update is probably higher too, but its
   vCPUs also waited longer for the host: 16 to 19 s per run, against 4 to 10 s.
 
-## Single runs
+## Other runs
+
+Each row is one run, unless it lists several figures.
 
 | Command | Commit | Result |
 |---|---|---|
@@ -26,6 +28,7 @@ The builders measured on a machine with a load average of 30 to 400. These runs 
 | `hub_edges DIR 100 --duration 75` | a2d07fc9 | 100% fresh inputs, 15 batches a minute on the worst edge, 21.2 ms per step, no violation |
 | `busy_site throughput --duration 8` | a2d07fc9 | 156,000, 169,000 and 168,000 requests/s, which is 0.98 to 1.13 times nginx. So nginx misses 250,000 on these cores too. |
 | `busy_site clients` | c1bd1a46 | p99 12.7 ms; at the hub 136 ms, and 295 ms for the whole site |
+| The same, after extra servers render before they accept clients; three runs | 728c85af | p99 25, 11 and 12 ms; at the hub 15, 24 and 12 ms, and 176, 105 and 83 ms for the whole site |
 | `large_site --detectors 20000 --site-cpus 0-3` | c1bd1a46 | It ended without figures, because the old correction got 503 after 5 s. |
 | `reference_load --national --site-cpus 0-15 --client-cpus 16-27 --start-cpus 0-31 --duration 75 --start-timeout 300 --idle 5` | 7fd025c5 | 14.4 cores, p99 2.1 s, 2.8% errors, 1% of the neighbors used, 1.5% of the slowest site's updates, and 2% of the hub's connections open |
 
