@@ -37,9 +37,9 @@ def test_each_span_decays_toward_its_initial_weights_at_its_own_rate_and_nan_is_
     config = ModelConfig(learning_rate=0.025, weight_decay=2, average_interval=1)
     optimizer = Optimizer(np.ones(2), [slice(0, 1), slice(1, 2)], config)
     optimizer.resume(np.full(2, 3.0), np.ones(2), 0)
-    assert optimizer.apply_gradient(np.zeros(2), [1.0, 0.0])
+    assert optimizer.apply_gradient(np.zeros(2, np.float32), [1.0, 0.0])
     optimizer.update_average(optimizer.update_count)
-    assert not optimizer.apply_gradient(np.array([np.nan, 1.0]), [1.0, 1.0])
+    assert not optimizer.apply_gradient(np.float32([np.nan, 1]), [1.0, 1.0])
     assert_allclose(read_iterate(optimizer), [1 + 2 * np.exp(-0.05), 3.0], rtol=1e-6)
 
 

@@ -1,7 +1,5 @@
 """A step's training: aligns neighbor embeddings, applies gradients, and encodes ahead."""
 
-from collections import defaultdict
-
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
@@ -11,8 +9,7 @@ from splitcast.engine.shedding import UpdateShedder
 from splitcast.engine.stash import Stash, StashEntry
 from splitcast.history.history import History
 from splitcast.history.site_history import SiteHistory
-from splitcast.model.compiler.executor import CompiledFunction, Workspace
-from splitcast.model.compiler.trace import Trace
+from splitcast.model.compiler.executor import CompiledFunction
 from splitcast.model.site_model import SiteModel, TrainResult
 from splitcast.protocol.batch_schedule import (
     get_batch_number,
@@ -45,12 +42,15 @@ class TrainingStep(Struct, frozen=True):
     is_idle: bool = False  # the settings, and not an overload, left it without an update
 
 
-def _dequantize_batches(
-    _: Trace, embeddings: NDArray[np.int8], *gradients: NDArray[np.int8]
-) -> list[Floats]:
+def _dequantize_batches(embeddings: NDArray[np.int8], *gradients: NDArray[np.int8]) -> list[Floats]:
     """Return [neighbor, B, EMBEDDING_SIZE] for `embeddings` and for each of `gradients`."""
     batches = [rows[None] for rows in (embeddings, *map(expand_gradients, gradients))]
     return list(dequantize_rows(np.concatenate(batches, 0)))
+
+
+# Each converts the rows of all neighbors at once.
+_quantize = CompiledFunction(lambda *rows: [quantize_rows(np.concatenate(rows, 0))]).run
+_dequantize = CompiledFunction(_dequantize_batches).run
 
 
 class SplitTrainer:
@@ -75,16 +75,6 @@ class SplitTrainer:
         """A stashed batch of the previous model is encoded again when it is needed."""
         self._parameters, self._model, self._history = parameters, model, history
         self._generation += 1
-        # Each converts the rows of all neighbors at once. The key is the number of batches.
-        workspace = Workspace()
-        self._quantizers = defaultdict[int, CompiledFunction](
-            lambda: CompiledFunction(
-                lambda _, *rows: [quantize_rows(np.concatenate(rows, 0))], workspace
-            )
-        )
-        self._dequantizers = defaultdict[int, CompiledFunction](
-            lambda: CompiledFunction(_dequantize_batches, workspace)
-        )
 
     def run_step(
         self, step: int, origin: int, shedder: UpdateShedder, shares_batches: bool
@@ -111,7 +101,7 @@ class SplitTrainer:
             values.append(entry.batch.embeddings)
         if not values:
             return TrainingStep(is_idle=is_idle)
-        [rows], count = self._quantizers[len(values)].run(*values), len(received)
+        [rows], count = _quantize(*values), len(received)
         if entry:
             entry.rows = rows[len(rows) - count :].tobytes()
         gradient_rows = rows[:count].take(GRADIENT_COLUMNS, -1).tobytes()
@@ -126,7 +116,7 @@ class SplitTrainer:
         """Return the quantized embeddings of `entry` for all neighbors."""
         self._refresh_entry(entry)
         if not entry.rows:
-            entry.rows = self._quantizers[1].run(entry.batch.embeddings)[0].tobytes()
+            entry.rows = _quantize(entry.batch.embeddings)[0].tobytes()
         return entry.rows
 
     def _share_batches(self, step: int, entry: StashEntry) -> None:
@@ -150,7 +140,7 @@ class SplitTrainer:
             self._refresh_entry(item.entry)
             gradients_applied += [(neighbor_id, item.step) for neighbor_id in item.payloads]
             rows.append(join_gradients([*map(item.payloads.get, self._neighbors)]))
-        embeddings, *gradients = self._dequantizers[len(rows)].run(*rows)
+        embeddings, *gradients = _dequantize(*rows)
         weighted = [
             (item.entry.batch, values, item.weight)
             for item, values in zip(returned, gradients, strict=True)

@@ -224,7 +224,6 @@ class BatchCache:
         inputs = reader.read_training_inputs(origins, quantity, hidden_s)
 
         encoder_inputs = pack_encoder_inputs(inputs, mean_counts)
-        member_inputs = block.run_trunk(inputs)
         targets, units = (
             split_blocks(item, 1)[:, None]
             for item in (inputs.targets, inputs.has_label * inputs.unit)
@@ -247,11 +246,11 @@ class BatchCache:
             if self._block_chunks[block_index]:
                 batch.encoder_inputs[block_index] = encoder_inputs[own_rows]
             batch.blocks[block_index] = BlockBatch(
-                member_inputs=MemberInputs(*(item[columns].copy() for item in member_inputs)),
-                targets=targets[columns],
-                units=units[columns],
+                member_inputs=block.run_trunk(inputs, own_rows),
+                targets=targets[columns].copy(),
+                units=units[columns].copy(),
                 loss_scale=loss_scale,
-                congestion=[item[columns] for item in congestion],
+                congestion=[item[columns].copy() for item in congestion],
                 label_count=label_counts[index],
                 gradient_sources=sources[columns],
                 uses_neighbors=uses_neighbors[:, own_rows],

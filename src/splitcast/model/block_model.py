@@ -9,16 +9,14 @@ from splitcast.model.batches import BlockBatch
 from splitcast.model.blend import Blend
 from splitcast.model.block_network import BlockNetwork
 from splitcast.model.block_schedule import BlockTurn
-from splitcast.model.compiler.executor import Workspace
 from splitcast.model.config import ModelConfig
 from splitcast.model.correlations import CorrelationMeter, build_pairs
-from splitcast.model.network import Pairs, Weights
-from splitcast.model.online_member import OnlineMember
+from splitcast.model.network import Weights
+from splitcast.model.online_member import OnlineMember, Vectors
 from splitcast.model.optimizer import Optimizer
-from splitcast.model.parameters import Tensors
 from splitcast.model.quantity_forecaster import QuantityForecaster
 from splitcast.model.saved_state import BlockState, SavedQuantity, get_block_prefix
-from splitcast.model.trainable import build_term_layout, create_initial_terms
+from splitcast.model.trainable import SharedWeights, build_term_layout, create_initial_terms
 from splitcast.schema.array_updates import freeze_array
 from splitcast.schema.arrays import Booleans, Floats
 from splitcast.schema.quantities import Quantity
@@ -37,9 +35,10 @@ class SharedMember(NamedTuple):
     quantity: Quantity
     quantity_index: int
     frozen_weights: Weights
-    weights: Tensors  # of the online member: views of the shared optimizer's vector
-    gradients: Tensors
-    workspace: Workspace | None  # None if the blocks' passes are not compiled
+    trainable: SharedWeights
+    weights: Floats  # the shared optimizer's vector
+    gradient: Floats
+    is_large_site: bool  # a block rests for most of the time
 
 
 class BlockModel:
@@ -50,7 +49,7 @@ class BlockModel:
 
     def __init__(self, block: BlockNetwork, shared: SharedMember, config: ModelConfig) -> None:
         self.block, self._shared, self._config = block, shared, config
-        self._width = len(shared.weights["input"])
+        self._width = shared.trainable.width
         self._layout = build_term_layout(
             self._width, len(block.layout.detector_ids), len(block.layout.slots)
         )
@@ -58,11 +57,12 @@ class BlockModel:
         self._optimizer = Optimizer(self._initial, [slice(None)], config)
         self._gradient = np.zeros_like(self._initial)
         self._names = [get_block_prefix(block.block_id) + name for name in BlockState._fields]
-        self._member: OnlineMember | None = None
+        self._member = OnlineMember(shared.trainable.layout, self._layout, shared.quantity_index)
         self.blend = Blend()
 
     def set_shared_member(self, shared: SharedMember) -> None:
-        self._shared, self._member = shared, None
+        self._shared = shared
+        self._member.reset_attention()
 
     def load_state(self, saved: SavedQuantity | None, serving_weights: Weights) -> None:
         """`serving_weights` are the shared ones of the online member."""
@@ -80,18 +80,14 @@ class BlockModel:
     def backpropagate_labels(
         self, batch: BlockBatch, embeddings: Floats, mask: Booleans, turn: BlockTurn
     ) -> tuple[float, Floats]:
-        """Write the weights' gradients. Return the errors' sum, and the embeddings' gradients."""
+        """Add the weights' gradients. Return the errors' sum, and the embeddings' gradients."""
         shared = self._shared
-        if self._member is None:
-            self._member = OnlineMember(
-                shared.weights | self._layout.create_views(self._optimizer.weights),
-                shared.gradients | self._layout.create_views(self._gradient),
-                self._build_pairs(),
-                shared.quantity_index,
-                shared.workspace,
-            )
+        if self._member.pairs is None:
+            sums = self._saved_sums.astype(np.float32)
+            self._member.pairs = build_pairs(self.block.closeness, sums)
+        vectors = Vectors(shared.weights, self._optimizer.weights, shared.gradient, self._gradient)
         error_sum, gradients, slots = self._member.backpropagate_labels(
-            batch, embeddings, mask, turn.is_last_step
+            vectors, batch, embeddings, mask, turn.is_last_step
         )
         if turn.is_first_use:
             if self._correlations is None:
@@ -108,8 +104,8 @@ class BlockModel:
         """Release the memory that only training needs."""
         if self._correlations:
             self._correlations.sum_rows()
-        if self._shared.workspace is None:
-            self._member = None
+        if self._shared.is_large_site:
+            self._member.reset_attention()
 
     def update_serving_state(
         self, history: History, update_count: int, serving_weights: Weights
@@ -120,18 +116,15 @@ class BlockModel:
         count = update_count // self._config.average_interval
         if self._correlations:
             self._correlations.sum_rows()
-            period = CORRELATION_PERIOD if self._shared.workspace else LARGE_SITE_CORRELATION_PERIOD
+            is_large = self._shared.is_large_site
+            period = LARGE_SITE_CORRELATION_PERIOD if is_large else CORRELATION_PERIOD
             if count < EARLY_AVERAGE_COUNT or (count + self.block.block_id) % period == 0:
                 self._replace_sums(self._correlations.sums)
         self._replace_forecaster(serving_weights)
 
-    def _build_pairs(self) -> Pairs:
-        return build_pairs(self.block.closeness, self._saved_sums.astype(np.float32))
-
     def _replace_sums(self, sums: Floats) -> None:
         self._saved_sums = freeze_array(sums.astype(np.float16, copy=False))
-        if self._member:
-            self._member.reset_attention(self._build_pairs())
+        self._member.reset_attention()
 
     def _replace_forecaster(self, serving_weights: Weights) -> None:
         optimizer, shared = self._optimizer, self._shared

@@ -2,7 +2,8 @@
 
 from dataclasses import dataclass, field
 from functools import cached_property
-from typing import Any
+from types import SimpleNamespace
+from typing import Any, cast
 
 import numpy as np
 
@@ -10,6 +11,7 @@ from splitcast.history.baselines import predict_typical
 from splitcast.history.congestion import CONGESTED_RATIO
 from splitcast.history.history import History
 from splitcast.model import network
+from splitcast.model.compiler.executor import CompiledFunction
 from splitcast.model.correlations import build_pairs, create_sums
 from splitcast.model.encoder_inputs import pack_encoder_inputs
 from splitcast.model.features import Inputs, compute_interval_factors
@@ -54,6 +56,17 @@ class BlockInputs:
         return self.quantities.keys() & health.disruptions if health.needs_neighbors else set()
 
 
+_TRUNK_FIELDS = "features", "day_features", "day_values", "day_priors", "bases"  # of `Inputs`
+
+
+def _trace_trunk(attention: Floats, *arrays: Floats, **weights: Floats) -> MemberInputs:
+    inputs = SimpleNamespace(**dict(zip(_TRUNK_FIELDS, arrays, strict=True)))
+    return network.run_trunk(weights, cast(Inputs, inputs), attention)
+
+
+_run_trunk = CompiledFunction(_trace_trunk).run
+
+
 class BlockNetwork:
     """It outlives its `SiteModel` if the next one has an equal block. Its attributes are lazy."""
 
@@ -83,8 +96,9 @@ class BlockNetwork:
             reader = self._reader = SampleReader(history)
         return reader
 
-    def run_trunk(self, inputs: Inputs) -> MemberInputs:
-        return network.run_trunk(self._trunk_weights, inputs, self._trunk_attention)
+    def run_trunk(self, inputs: Inputs, rows: slice = slice(None)) -> MemberInputs:
+        arrays = (getattr(inputs, name)[rows] for name in _TRUNK_FIELDS)
+        return MemberInputs(*_run_trunk(self._trunk_attention, *arrays, **self._trunk_weights))
 
     def read_live_inputs(self, history: History, origin: int) -> BlockInputs:
         reader, quantities = self.get_reader(history), {}

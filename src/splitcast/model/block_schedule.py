@@ -44,7 +44,7 @@ class BlockSchedule:
                         is_last_step and length < set_length,
                     )
                 )
-        # Each block makes enough consecutive updates to repay the compilation of its pass.
+        # Each block trains so often that it keeps its batches and its attention in memory.
         self.has_long_windows = block_count < cycle_count or cycle_count == 1
 
     def get_turns(self, step: int) -> list[BlockTurn]:

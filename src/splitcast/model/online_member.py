@@ -1,21 +1,15 @@
 """The gradients of the online member's loss on one block, for its weights and the neighbors."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from splitcast.model import network
 from splitcast.model.batches import BlockBatch
-from splitcast.model.compiler.autodiff import Tape, compute_gradients, get_value
-from splitcast.model.compiler.executor import CompiledFunction, InterpretedFunction, Workspace
-from splitcast.model.compiler.trace import Trace
-from splitcast.model.network import (
-    HEAD_COUNT,
-    LIVE_CHANNEL_COUNT,
-    Attention,
-    MemberInputs,
-    Pairs,
-    Slots,
-)
-from splitcast.model.parameters import Tensors
+from splitcast.model.compiler.autodiff import Tape, add_gradients, get_value
+from splitcast.model.compiler.executor import CompiledFunction
+from splitcast.model.network import LIVE_CHANNEL_COUNT, Attention, MemberInputs, Pairs, Slots
+from splitcast.model.parameters import ParameterLayout, Tensors, select_member
 from splitcast.model.split_network import arrange_slots, pack_live_channels
 from splitcast.schema.arrays import Booleans, Floats
 
@@ -24,54 +18,43 @@ from splitcast.schema.arrays import Booleans, Floats
 ATTENTION_INTERVAL = 16
 
 
+class Vectors(NamedTuple):
+    """The optimizers' weights, and the gradients to which a pass adds its own."""
+
+    shared_weights: Floats
+    terms: Floats
+    shared_gradient: Floats
+    term_gradient: Floats
+
+
 class OnlineMember:
     def __init__(
-        self,
-        weights: Tensors,
-        gradients: Tensors,
-        pairs: Pairs,
-        quantity_index: int,
-        workspace: Workspace | None,
+        self, shared_layout: ParameterLayout, term_layout: ParameterLayout, quantity_index: int
     ) -> None:
-        """`weights` and `gradients` are views of the optimizers' vectors.
+        passes = _MemberPasses(shared_layout, term_layout, quantity_index)
+        self._compute_attention = CompiledFunction(passes.compute_attention).run
+        self._backpropagate_batch = CompiledFunction(passes.backpropagate_batch).run
+        self._backpropagate_attention = CompiledFunction(passes.backpropagate_attention).run
+        self.reset_attention()
 
-        Without a workspace the pass is not compiled, which pays off only over many runs.
-        """
-        self._attention_weights = {
-            x: weights[x] for x in weights if x.startswith(("own_", "slot_"))
-        }
-        self._other_weights = {x: weights[x] for x in weights if x not in self._attention_weights}
-        self._gradients, self._quantity_index = gradients, quantity_index
-        shapes = [(1, HEAD_COUNT, *item.shape[2:]) for item in pairs]
-        self._scores, self._score_gradients = (
-            [np.zeros(shape, np.float32) for shape in shapes] for _ in range(2)
-        )
-        self._compiled_pass = workspace and CompiledFunction(self._backpropagate_batch, workspace)
-        self.reset_attention(pairs)
-
-    def reset_attention(self, pairs: Pairs) -> None:
-        self._pairs = pairs
-        self._attention: tuple[Attention, Tensors] | None = None  # with the weights on its tape
+    def reset_attention(self) -> None:
+        """Release the memory of the attention. The next batch needs new `pairs`."""
+        self.pairs: Pairs | None = None
+        self._attention: list[Floats] = []  # the result of `_compute_attention`
 
     def backpropagate_labels(
-        self, batch: BlockBatch, embeddings: Floats, mask: Booleans, is_last: bool
+        self, vectors: Vectors, batch: BlockBatch, embeddings: Floats, mask: Booleans, is_last: bool
     ) -> tuple[float, Floats, Floats]:
-        """Write the weights' gradients. `is_last`: the block rests after this batch.
+        """Add the weights' gradients. `is_last`: the block rests after this batch.
 
         Return the summed error, the gradients of `embeddings`, and the result of `arrange_slots`.
         """
-        if self._attention is None:
-            watched = Tape().watch_tensors(self._attention_weights)
-            self._attention = network.compute_attention(watched, self._pairs), watched
-            for scores, total, item in zip(
-                self._scores, self._score_gradients, self._attention[0][:2], strict=True
-            ):
-                scores[:], total[:] = get_value(item), 0
-            self._batch_count = 0
-        attention, attention_weights = self._attention
-
-        training_pass = self._compiled_pass or InterpretedFunction(self._backpropagate_batch)
-        error_sum, embedding_gradient, slots = training_pass.run(
+        assert self.pairs is not None
+        if not self._attention:
+            self._attention, self._batch_count = self._compute_attention(*vectors, *self.pairs), 0
+        error_sum, embedding_gradient, slots = self._backpropagate_batch(
+            *vectors,
+            *self._attention,
             embeddings,
             mask,
             batch.uses_neighbors,
@@ -84,16 +67,44 @@ class OnlineMember:
         )
         self._batch_count += 1
         if self._batch_count == ATTENTION_INTERVAL or is_last:
-            seeds = list(zip(attention[:2], self._score_gradients, strict=True))
-            gradients = compute_gradients(seeds, list(attention_weights.values()))
-            for name, gradient in zip(attention_weights, gradients, strict=True):
-                self._gradients[name][:] = gradient
-            self._attention = None
+            self._backpropagate_attention(*vectors, *self.pairs, *self._attention[2:])
+            self._attention = []
         return float(error_sum), embedding_gradient, slots
 
-    def _backpropagate_batch(
+
+class _MemberPasses:
+    """The functions to compile. The arguments of each start with the `Vectors`."""
+
+    def __init__(
+        self, shared_layout: ParameterLayout, term_layout: ParameterLayout, quantity_index: int
+    ) -> None:
+        self._shared_layout, self._term_layout = shared_layout, term_layout
+        self._quantity_index = quantity_index
+
+    def compute_attention(self, *arrays: Floats) -> list[Floats]:
+        """Take the pairs. Return the own and the slots' scores, and zeros for their gradients."""
+        *scores, _ = network.compute_attention(self._create_views(*arrays[:2]), Pairs(*arrays[4:]))
+        return [*scores, *(np.zeros(item.shape, np.float32, like=item) for item in scores)]
+
+    def backpropagate_attention(self, *arrays: Floats) -> list[Floats]:
+        """Take the pairs, and the gradients of the scores. The forward pass is repeated."""
+        weights = Tape().watch_tensors(self._create_views(*arrays[:2]))
+        *scores, _ = network.compute_attention(weights, Pairs(*arrays[4:6]))
+        seeds = list(zip(scores, arrays[6:], strict=True))
+        totals = self._create_views(*arrays[2:4]).values()
+        add_gradients(seeds, [*weights.values()], [*totals])
+        return []
+
+    def backpropagate_batch(
         self,
-        trace: Trace,
+        shared_weights: Floats,
+        terms: Floats,
+        shared_gradient: Floats,
+        term_gradient: Floats,
+        own_scores: Floats,
+        slot_scores: Floats,
+        own_gradient: Floats,
+        slot_gradient: Floats,
         embeddings: Floats,
         mask: Booleans,
         uses_neighbors: Booleans,
@@ -109,8 +120,8 @@ class OnlineMember:
         arranged = arrange_slots(embeddings, mask, self._quantity_index)
         channels = network.mask_slots(arranged, uses_neighbors)
         tape = Tape()
-        weights = {x: tape.watch(trace.bind_array(y)) for x, y in self._other_weights.items()}
-        own, slots, watched = map(tape.watch, (*map(trace.bind_array, self._scores), channels))
+        weights = tape.watch_tensors(self._create_views(shared_weights, terms))
+        own, slots, watched = map(tape.watch, (own_scores, slot_scores, channels))
         deviations, state = network.forecast_values(
             weights,
             MemberInputs(features, bases, baseline),
@@ -125,17 +136,18 @@ class OnlineMember:
             logits = network.forecast_congestion(weights, state)
             residuals = network.compute_probabilities(get_value(logits)) - labels
             seeds.append((logits, residuals * label_weights))
-        channel_gradient, *gradients = compute_gradients(
-            seeds, [watched, own, slots, *weights.values()]
+        channel_gradient = np.zeros(channels.shape, np.float32, like=channels)
+        totals = self._create_views(shared_gradient, term_gradient).values()
+        add_gradients(
+            seeds,
+            [watched, own, slots, *weights.values()],
+            [channel_gradient, own_gradient, slot_gradient, *totals],
         )
-        for total, term in zip(self._score_gradients, gradients, strict=False):
-            if term is not None:
-                np.add(total, term, out=trace.bind_array(total))
-        for name, gradient in zip(weights, gradients[2:], strict=True):
-            if gradient is not None:
-                trace.bind_array(self._gradients[name])[...] = gradient
         # The expectations have no weights, so only the live channels of present slots get any.
-        channel_gradient = channels if channel_gradient is None else channel_gradient  # no slots
         live_gradient = channel_gradient[0, :LIVE_CHANNEL_COUNT] * channels[0, -1]
         embedding_gradient = pack_live_channels(live_gradient.transpose(1, 0, 2))
         return [(error_gradient * errors).sum(), embedding_gradient, arranged]
+
+    def _create_views(self, shared: Floats, terms: Floats) -> Tensors:
+        online = select_member(self._shared_layout.create_views(shared), "online")
+        return online | self._term_layout.create_views(terms)

@@ -7,11 +7,13 @@ in 1/STRIDE byte per weight, and the weights in use are exactly the saved ones.
 
 import math
 from collections.abc import Sequence
+from functools import partial
 
 import numpy as np
 
+from splitcast.model.compiler.executor import CompiledFunction
 from splitcast.model.config import ModelConfig
-from splitcast.schema.array_updates import add_change, freeze_array
+from splitcast.schema.array_updates import add_change, add_levels, freeze_array, round_change
 from splitcast.schema.arrays import Floats
 
 MOMENTUM_DECAY = 0.9
@@ -19,11 +21,9 @@ VARIANCE_DECAY = 0.99
 EPSILON = 1e-7
 AVERAGE_WARM_UP = 8  # early on, the average spans the last eighth of the updates
 STRIDE = 16  # with it, the step of a site of 50 detectors fits one page of the step log
-# NumPy would convert a Python float in every call. The offset of the gradient keeps the moments of
-# unused parameters out of the slow subnormal range.
-_MOMENTUM_DECAY, _VARIANCE_DECAY, _EPSILON, _GRADIENT_OFFSET = (
-    np.array(value, np.float32) for value in (MOMENTUM_DECAY, VARIANCE_DECAY, EPSILON, 1e-15)
-)
+GRADIENT_OFFSET = 1e-15  # keeps the moments of unused weights out of the slow subnormal range
+
+_round_change = CompiledFunction(round_change).run
 
 
 class Optimizer:
@@ -42,6 +42,8 @@ class Optimizer:
         self._iterate, self._momentum, self._variance = (
             np.empty(len(initial), np.float32) for _ in range(3)
         )
+        self._step_sizes = np.zeros(len(spans), np.float32)
+        self._move_iterate = CompiledFunction(partial(_move_iterate, spans)).run
         self._weight_buffer = bytearray(self._iterate.nbytes)
         self.weights = np.frombuffer(self._weight_buffer, np.float32)
         self.resume(initial, initial, 0)
@@ -67,24 +69,16 @@ class Optimizer:
         config = self._config
         self.update_count += 1
         self._moment_count += 1
-        step, momentum, variance = gradient, self._momentum, self._variance
-        np.add(gradient, _GRADIENT_OFFSET, step)
-        np.multiply(momentum, _MOMENTUM_DECAY, momentum)
-        np.add(momentum, step, momentum)
-        np.multiply(step, step, step)
-        np.multiply(variance, _VARIANCE_DECAY, variance)
-        np.add(variance, step, variance)
         # The moments are decayed sums; these totals of their weights turn them into means.
         momentum_total = (1 - MOMENTUM_DECAY**self._moment_count) / (1 - MOMENTUM_DECAY)
         variance_total = (1 - VARIANCE_DECAY**self._moment_count) / (1 - VARIANCE_DECAY)
-        np.sqrt(variance, step)
-        np.add(step, _EPSILON, step)
-        np.divide(momentum, step, step)
-        for index, span in enumerate(self._spans):
-            rate, part = config.learning_rate * rate_fractions[index], step[span]
-            np.multiply(part, rate * math.sqrt(variance_total) / momentum_total, part)
+        for index, fraction in enumerate(rate_fractions):
+            rate = config.learning_rate * fraction
+            self._step_sizes[index] = rate * math.sqrt(variance_total) / momentum_total
             self._rate_sums[index] += rate
-        np.subtract(self._iterate, step, self._iterate)
+        self._move_iterate(
+            self._iterate, self._momentum, self._variance, gradient, self._step_sizes
+        )
         self._follow_iterate()
         return (self.update_count + self._phase) % config.average_interval == 0
 
@@ -102,6 +96,32 @@ class Optimizer:
     def _follow_iterate(self) -> None:
         start = self.update_count % STRIDE
         change = self._iterate[start::STRIDE] - self.weights[start::STRIDE]
-        self.saved_weights = add_change(
-            self.saved_weights, change, start, STRIDE, self._weight_buffer
+        scale, levels = _round_change(change)
+        self.saved_weights = add_levels(
+            self.saved_weights, scale, levels, start, STRIDE, self._weight_buffer
         )
+
+
+def _move_iterate(
+    spans: Sequence[slice],
+    iterate: Floats,
+    momentum: Floats,
+    variance: Floats,
+    gradient: Floats,
+    step_sizes: Floats,
+) -> list[Floats]:
+    """Make one step of Adam in place. `gradient` holds the intermediate results."""
+    step = gradient
+    step += GRADIENT_OFFSET
+    momentum *= MOMENTUM_DECAY
+    momentum += step
+    step *= step
+    variance *= VARIANCE_DECAY
+    variance += step
+    np.sqrt(variance, out=step)
+    step += EPSILON
+    np.divide(momentum, step, out=step)
+    for span, step_size in zip(spans, step_sizes, strict=True):
+        np.multiply(step[span], step_size, out=step[span])
+    iterate -= step
+    return []

@@ -10,7 +10,6 @@ from splitcast.history.site_history import SiteHistory
 from splitcast.model.batches import Batch
 from splitcast.model.block_model import BlockModel, SharedMember
 from splitcast.model.block_schedule import BlockSchedule
-from splitcast.model.compiler.executor import Workspace
 from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import ServingWeights
 from splitcast.model.online_encoder import OnlineEncoder
@@ -73,7 +72,6 @@ class QuantityModel:
         config: ModelConfig,
         schedule: BlockSchedule,
         phase: int,
-        workspace: Workspace,
         previous: "QuantityModel | None" = None,
     ) -> None:
         """`phase` is that of the `Optimizer`. Call `load_state` next.
@@ -91,17 +89,15 @@ class QuantityModel:
         self._description = np.frombuffer(msgspec.json.encode(description), np.uint8)
         self._optimizer = Optimizer(shared.initial, shared.spans, config, phase)
         self._gradient = np.zeros_like(shared.initial)
-        weights, gradients = map(
-            shared.layout.create_views, (self._optimizer.weights, self._gradient)
-        )
-        self._encoder = OnlineEncoder(split_network, quantity, weights, gradients, workspace)
+        self._encoder = OnlineEncoder(split_network, quantity, shared.layout)
         member = SharedMember(
             quantity,
             split_network.quantities.index(quantity),
             split_network.frozen_weights,
-            select_member(weights, "online"),
-            select_member(gradients, "online"),
-            workspace if schedule.has_long_windows else None,
+            shared,
+            self._optimizer.weights,
+            self._gradient,
+            not schedule.has_long_windows,
         )
         # Each with whether it has the newest serving weights, until the first `load_state`.
         self._moved_blocks: dict[BlockModel, bool] = (
@@ -123,7 +119,8 @@ class QuantityModel:
         return self._optimizer.update_count > 0
 
     def encode_batch(self, samples: Batch, step: int) -> EncodedBatch:
-        return EncodedBatch(self._encoder.compute_embeddings(samples), samples, step)
+        embeddings = self._encoder.compute_embeddings(self._optimizer.weights, samples)
+        return EncodedBatch(embeddings, samples, step)
 
     def train_batch(
         self,
@@ -224,7 +221,7 @@ class QuantityModel:
             np.zeros(embeddings.shape, np.float32),
             np.zeros(len(embeddings), np.bool_),
         )
-        error_sum, label_count, earlier_sum = 0.0, 0, None
+        error_sum, label_count = 0.0, 0
         block_ids: list[int] = []
         self._gradient.fill(0)
         is_labeled = batch.samples.quantity == self.quantity
@@ -237,9 +234,6 @@ class QuantityModel:
             samples = blocks.pop(index, None) if is_dropped else blocks.get(index)
             if samples is None or not samples.label_count:
                 continue
-            if block_ids:  # a block's pass overwrites the shared gradients
-                earlier_sum = self._gradient + (0 if earlier_sum is None else earlier_sum)
-                self._gradient.fill(0)
             block_errors, block_gradients = self.blocks[index].backpropagate_labels(
                 samples, embeddings[neighbors], mask[neighbors], turn
             )
@@ -247,8 +241,6 @@ class QuantityModel:
             error_sum, label_count = error_sum + block_errors, label_count + samples.label_count
             block_ids.append(self.blocks[index].block.block_id)
             self._active_blocks.add(index)
-        if earlier_sum is not None:
-            self._gradient += earlier_sum
         return TrainResult(error_sum / max(label_count, 1), gradients, has_gradient, (*block_ids,))
 
     def _backpropagate_returned(self, returned: Sequence[ReturnedGradient]) -> int:
@@ -264,7 +256,9 @@ class QuantityModel:
                 gradient *= limit / np.maximum(norms, limit)
             use_count = min(optional[0], self._use_count) if optional else 1
             weighted = gradient * use_count if use_count > 1 else gradient
-            self._encoder.add_gradients(stashed.samples, weighted)
+            self._encoder.add_gradients(
+                self._optimizer.weights, self._gradient, stashed.samples, weighted
+            )
             highest_count = max(highest_count, use_count)
         return highest_count
 

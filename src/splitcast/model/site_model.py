@@ -10,7 +10,6 @@ from splitcast.history.history import History
 from splitcast.history.site_history import SiteHistory
 from splitcast.model.batches import BatchCache
 from splitcast.model.block_schedule import BlockSchedule
-from splitcast.model.compiler.executor import Workspace
 from splitcast.model.config import ModelConfig
 from splitcast.model.edge_layout import EdgeSlots, compute_edge_slots, compute_group_digest
 from splitcast.model.forecaster import Forecaster, Prediction
@@ -207,7 +206,7 @@ class SiteModel:
             average_decay=config.average_decay ** (1 / schedule.use_count),
             average_interval=config.average_interval * schedule.use_count,
         )
-        shared, workspace = SharedWeights(site.pretrained), Workspace()
+        shared = SharedWeights(site.pretrained)
         self._models: dict[Quantity, QuantityModel] = {
             quantity: QuantityModel(
                 site,
@@ -216,7 +215,6 @@ class SiteModel:
                 config,
                 schedule,
                 seed >> 32,
-                workspace,
                 previous._models[quantity] if previous else None,
             )
             for quantity in site.quantities

@@ -10,6 +10,7 @@ import struct
 
 import numpy as np
 import xxhash
+from numpy.typing import NDArray
 
 from splitcast.schema.arrays import Floats
 
@@ -32,18 +33,26 @@ def freeze_array(array: Floats) -> Floats:
     return np.ndarray(array.shape, array.dtype, array.tobytes())
 
 
-def add_change(
-    frozen: Floats, change: Floats, start: int = 0, stride: int = 1, buffer: bytearray | None = None
-) -> Floats:
-    """Return the flat `frozen` with `change` added to `[start::stride]`.
+def round_change(change: Floats) -> tuple[Floats, NDArray[np.int8]]:
+    """Return a scale and levels, whose product is within half a level of `change`."""
+    scale = np.maximum(np.abs(change).max() / MAX_LEVEL, MIN_SCALE) if change.size else change.sum()
+    return scale, np.rint(change / scale).astype(np.int8)
 
-    `change` is rounded to 1/MAX_LEVEL of its largest magnitude. `frozen` is a result of this
-    function or of `freeze_array`. `buffer` is that of `apply_update`.
-    """
-    magnitudes = np.abs(change)
-    largest = magnitudes.item(magnitudes.argmax()) if change.size else 0.0  # faster than `max`
-    scale = max(largest / MAX_LEVEL, MIN_SCALE)
-    levels = np.rint(change * (1 / scale)).astype(np.int8)
+
+def add_change(frozen: Floats, change: Floats, start: int = 0, stride: int = 1) -> Floats:
+    """Return the flat `frozen` with the rounded `change` added to `[start::stride]`."""
+    return add_levels(frozen, *round_change(change), start, stride)
+
+
+def add_levels(
+    frozen: Floats,
+    scale: Floats,
+    levels: NDArray[np.int8],
+    start: int,
+    stride: int,
+    buffer: bytearray | None = None,
+) -> Floats:
+    """`frozen` is a result of this function or `freeze_array`. See `apply_update` for `buffer`."""
     previous: object = frozen.base
     assert isinstance(previous, bytes), "the array is not frozen"
     data = apply_update(previous, _HEADER.pack(start, stride, scale) + levels.tobytes(), buffer)

@@ -12,6 +12,8 @@ import uvloop
 
 from splitcast.engine.model_settings import parse_model_settings
 from splitcast.errors import SplitcastError
+from splitcast.model.compiler.loops import list_supported_targets
+from splitcast.model.compiler.machine_code import load_entry_point
 from splitcast.release import pin_release
 from splitcast.server.configuration_loader import load_documents
 from splitcast.server.configuration_watcher import ConfigurationWatcher
@@ -47,6 +49,7 @@ def preload_release() -> None:
     for name in ("numpy.ma", "_strptime", "encodings.utf_8_sig"):
         import_module(name)  # each site would import it at its first use
     parse_model_settings({})  # loads the default weights
+    load_entry_point(list_supported_targets()[0])
     pin_release()
     gc.freeze()  # a collection in a forked process would copy the shared pages
 

@@ -156,6 +156,15 @@ def compute_gradients(
     return [gradients[cast(Tensor, item).index] for item in inputs]
 
 
+def add_gradients(
+    seeds: Sequence[tuple[Floats, Floats]], inputs: Sequence[Floats], totals: Sequence[Floats]
+) -> None:
+    """Add each result of `compute_gradients` to its item of `totals`."""
+    for total, gradient in zip(totals, compute_gradients(seeds, inputs), strict=True):
+        if gradient is not None:
+            total += gradient
+
+
 def _pull_back(
     derivative: Callable[..., Floats],
     shape: tuple[int, ...],

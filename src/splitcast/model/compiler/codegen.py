@@ -1,0 +1,385 @@
+"""Generates the machine code of the loops with LLVM. `machine_code` runs this file as a script.
+
+It reads the loops to generate as JSON from standard input, and writes position-independent code to
+standard output. The code starts with `run_instructions`. No loop depends on a shape: `instructions`
+defines the table from which they read their sizes, strides and addresses.
+"""
+
+import json
+import math
+import re
+import sys
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from functools import partial
+from typing import Any
+
+from llvmlite import binding, ir
+
+Value = Any  # of llvmlite, which has no type annotations
+
+WORD, FLOAT, POINTER = ir.IntType(64), ir.FloatType(), ir.PointerType()
+# An instruction has a loop index, a parameter and three sizes. Each operand follows with an
+# argument index, an offset and three strides. The first operand is the output.
+FIELD_COUNT, OPERAND_COUNT = 5, 4
+TILE_ROW_COUNT = 6  # of a product. With 2 or 4 vectors per row, the sums fit 16 or 32 registers.
+SQRT_HALF_BITS = 0x3F3504F3  # of the float32
+COMPARISONS = {"less": "<", "less_equal": "<=", "greater": ">", "greater_equal": ">="}
+FLOAT_INSTRUCTIONS = {"add": "fadd", "subtract": "fsub", "multiply": "fmul", "divide": "fdiv"}
+INTEGER_INSTRUCTIONS = {
+    "add": "add",
+    "multiply": "mul",
+    "left_shift": "shl",
+    "right_shift": "lshr",
+    "bitwise_and": "and_",
+    "bitwise_or": "or_",
+}
+INTRINSICS = {"absolute": "fabs", "copysign": "copysign", "rint": "rint", "sqrt": "sqrt"}
+
+
+class LoopBuilder(ir.IRBuilder):  # type: ignore[misc]
+    """Emits one function. Every value of an array is a vector, if only of one lane."""
+
+    def __init__(self, module: Value, name: str, parameter_types: Sequence[Value]) -> None:
+        function = ir.Function(module, ir.FunctionType(ir.VoidType(), parameter_types), name)
+        function.attributes.add("nounwind")
+        super().__init__(function.append_basic_block())
+
+    @contextmanager
+    def repeat(self, start: Value, stop: Value, step: int = 1) -> Iterator[Value]:
+        """Emit a loop over a range, which must not be empty."""
+        entry, body, end = self.block, self.append_basic_block(), self.append_basic_block()
+        self.branch(body)
+        self.position_at_end(body)
+        index = self.phi(WORD)
+        yield index
+        following = self.add(index, WORD(step))
+        index.add_incoming(start, entry)
+        index.add_incoming(following, self.block)
+        self.cbranch(self.icmp_signed("<", following, stop), body, end)
+        self.position_at_end(end)
+
+    def advance(self, pointer: Value, index: Value, stride: Value) -> Value:
+        return self.gep(pointer, [self.mul(index, stride)], source_etype=ir.IntType(8))
+
+    def load_words(self, pointer: Value, start: int, count: int) -> list[Value]:
+        indexes = map(WORD, range(start, start + count))
+        return [self.load(self.advance(pointer, x, WORD(8)), typ=WORD) for x in indexes]
+
+    def load_vector(self, pointer: Value, dtype: str, lane_count: int) -> Value:
+        return self.load(pointer, align=1, typ=get_vector_type(dtype, lane_count))
+
+    def broadcast(self, vector: Value, lane_count: int) -> Value:
+        return self.shuffle_vector(vector, vector, get_vector_type("i4", lane_count)(None))
+
+    def call_intrinsic(self, name: str, *values: Value) -> Value:
+        kind = values[0].type
+        name = f"llvm.{name}.{'i64' if kind == WORD else f'v{kind.count}f32'}"
+        function = self.module.globals.get(name) or ir.Function(
+            self.module, ir.FunctionType(kind, [kind] * len(values)), name
+        )
+        return self.call(function, values)
+
+    def compute(self, operation: str, dtypes: Sequence[str], values: Sequence[Value]) -> Value:
+        """Emit NumPy's `operation`. `dtypes` are those of the output, and then of `values`."""
+        first, last, is_float = values[0], values[-1], dtypes[-1] == "f4"
+        output_type = get_vector_type(dtypes[0], first.type.count)
+        compare: Callable[..., Value] = self.fcmp_ordered if is_float else self.icmp_signed
+        match operation:
+            case "copy":
+                return self._convert(first, dtypes[1], dtypes[0])
+            case "where":
+                return self.select(self.icmp_signed("!=", first, first.type(None)), *values[1:])
+            case "negative":
+                return self.fneg(first)
+            case "equal":
+                return self.zext(compare("==", first, last), output_type)
+            case "not_equal":
+                return self.zext(self.not_(compare("==", first, last)), output_type)
+            case _ if operation in COMPARISONS:
+                return self.zext(compare(COMPARISONS[operation], first, last), output_type)
+            case "invert":
+                return self.xor(first, fill_vector(first, 1))
+            case "maximum" | "minimum" | "fmax" | "fmin":
+                is_first = compare("<" if "min" in operation else ">", first, last)
+                if is_float:  # `fmax` and `fmin` ignore a NaN, and the others propagate it
+                    tested = last if operation.startswith("f") else first
+                    is_first = self.or_(is_first, self.fcmp_unordered("!=", tested, tested))
+                return self.select(is_first, first, last)
+            case "exp":
+                fraction, *powers = self._split_exponential(self._clip(first, -104, 89))
+                result = self.fadd(fraction, fill_vector(first, 1))
+                return self.fmul(self.fmul(result, powers[0]), powers[1])
+            case "tanh":  # expm1(2x) / (expm1(2x) + 2), which is accurate near 0
+                doubled = self._clip(self.fadd(first, first), -20, 20)
+                fraction, *powers = self._split_exponential(doubled)
+                power = self.fmul(*powers)
+                excess = self.fsub(power, fill_vector(first, 1))
+                expm1 = self.call_intrinsic("fmuladd", fraction, power, excess)
+                return self.fdiv(expm1, self.fadd(expm1, fill_vector(first, 2)))
+            case "log":
+                return self._compute_logarithm(first)
+            case _ if operation in INTRINSICS:
+                return self.call_intrinsic(INTRINSICS[operation], *values)
+        names = FLOAT_INSTRUCTIONS if is_float else INTEGER_INSTRUCTIONS
+        return getattr(self, names[operation])(*values)
+
+    def _convert(self, value: Value, source: str, target: str) -> Value:
+        kind = get_vector_type(target, value.type.count)
+        if source == target:
+            return value
+        if target == "f4":
+            return self.sitofp(value, kind)
+        if source == "f4":
+            value = self.fptosi(value, get_vector_type("i4", kind.count))
+        return self.trunc(value, kind) if target[1] < source[1] else self.zext(value, kind)
+
+    def _clip(self, value: Value, lowest: float, highest: float) -> Value:
+        for operator, limit in ("<", lowest), (">", highest):
+            limits = fill_vector(value, limit)
+            value = self.select(self.fcmp_ordered(operator, value, limits), limits, value)
+        return value
+
+    def _split_exponential(self, value: Value) -> list[Value]:
+        """Return f, p and q with exp(value) = (1 + f) * p * q. The last two are powers of 2."""
+
+        def multiply_add(first: Value, factor: float, term: Value) -> Value:
+            return self.call_intrinsic("fmuladd", first, fill_vector(value, factor), term)
+
+        # Adding 1.5 * 2**23 rounds to an integer, which the low bits of the sum then hold.
+        offset, integer_type = fill_vector(value, 3 << 22), get_vector_type("i4", value.type.count)
+        shifted = multiply_add(value, 1 / math.log(2), offset)
+        exponent = self.fsub(shifted, offset)
+        short_log = 355 / 512  # near log(2), and its product with `exponent` is exact
+        rest = multiply_add(exponent, -short_log, value)
+        rest = multiply_add(exponent, short_log - math.log(2), rest)
+        series = self._sum_series(rest, [1 / math.factorial(order) for order in range(1, 8)])
+        bits = self.sub(*(self.bitcast(item, integer_type) for item in (shifted, offset)))
+        half = self.ashr(bits, fill_vector(bits, 1))
+        biased = (self.add(item, fill_vector(bits, 127)) for item in (half, self.sub(bits, half)))
+        powers = (self.bitcast(self.shl(x, fill_vector(bits, 23)), value.type) for x in biased)
+        return [self.fmul(series, rest), *powers]
+
+    def _compute_logarithm(self, value: Value) -> Value:
+        """Split `value` into 2**e * m with m near 1, whose logarithm is 2 atanh((m-1) / (m+1))."""
+        fill = partial(fill_vector, value)
+        is_subnormal = self.fcmp_ordered("<", value, fill(2.0**-126))
+        scaled = self.select(is_subnormal, self.fmul(value, fill(2.0**23)), value)
+        bits = self.bitcast(scaled, get_vector_type("i4", value.type.count))
+        shift = fill_vector(bits, 23)
+        power = self.ashr(self.sub(bits, fill_vector(bits, SQRT_HALF_BITS)), shift)
+        mantissa = self.bitcast(self.sub(bits, self.shl(power, shift)), value.type)
+        ratio = self.fdiv(self.fsub(mantissa, fill(1)), self.fadd(mantissa, fill(1)))
+        series = self._sum_series(self.fmul(ratio, ratio), [2 / order for order in (1, 3, 5, 7, 9)])
+        exponent = self.sitofp(power, value.type)
+        exponent = self.fsub(exponent, self.select(is_subnormal, fill(23), fill(0)))
+        result = self.fadd(self.fmul(exponent, fill(math.log(2))), self.fmul(series, ratio))
+        result = self.select(self.fcmp_ordered("<", value, fill(math.inf)), result, value)
+        result = self.select(self.fcmp_ordered("==", value, fill(0)), fill(-math.inf), result)
+        return self.select(self.fcmp_ordered("<", value, fill(0)), fill(math.nan), result)
+
+    def _sum_series(self, value: Value, coefficients: list[float]) -> Value:
+        """Return the polynomial whose `coefficients` start with the constant one."""
+        total, *terms = (fill_vector(value, item) for item in reversed(coefficients))
+        for term in terms:
+            total = self.call_intrinsic("fmuladd", total, value, term)
+        return total
+
+
+def get_vector_type(dtype: str, lane_count: int) -> Value:
+    return ir.VectorType(FLOAT if dtype == "f4" else ir.IntType(8 * int(dtype[1])), lane_count)
+
+
+def fill_vector(example: Value, number: float) -> Value:
+    return example.type([example.type.element(number)] * example.type.count)
+
+
+def load_operands(builder: LoopBuilder, count: int) -> list[tuple[Value, Value, Value]]:
+    """Return the address, the row stride and the column stride of the first `count` operands."""
+    instruction, *pointers = builder.function.args
+    return [
+        (pointers[index], *builder.load_words(instruction, FIELD_COUNT * (index + 1) + 3, 2))
+        for index in range(count)
+    ]
+
+
+def emit_elementwise(builder: LoopBuilder, operation: str, dtypes: list[str], lanes: int) -> None:
+    """The parameter counts the first columns, which form vectors. Their strides are 0 or 1 item."""
+    vector_stop, _, row_count, column_count = builder.load_words(builder.function.args[0], 1, 4)
+    operands = load_operands(builder, len(dtypes))
+    buffers = [builder.alloca(get_vector_type(dtype, lanes)) for dtype in dtypes]
+    for buffer in buffers:
+        buffer.type = POINTER  # llvmlite gives it a typed pointer
+    strides = [stride for _, _, stride in operands]
+
+    def emit_columns(rows: list[Value], start: Value, stop: Value, lane_count: int) -> None:
+        with builder.repeat(start, stop, lane_count) as column:
+            items = [builder.advance(x, column, y) for x, y in zip(rows, strides, strict=True)]
+            inputs = zip(items[1:], dtypes[1:], strict=True)
+            values = [builder.load_vector(item, dtype, lane_count) for item, dtype in inputs]
+            if operation == "take":  # the second input is an offset in bytes into the first
+                offset = builder.extract_element(values[1], WORD(0))
+                result = builder.load_vector(
+                    builder.advance(items[1], offset, WORD(1)), dtypes[0], 1
+                )
+            else:
+                result = builder.compute(operation, dtypes, values)
+            builder.store(result, items[0], align=1)
+
+    with builder.repeat(WORD(0), row_count) as row:
+        rows = [builder.advance(pointer, row, stride) for pointer, stride, _ in operands]
+        with builder.if_then(builder.icmp_signed(">", vector_stop, WORD(0))):
+            sources = rows.copy()
+            for index in range(1, len(rows)):  # a broadcast input is read from a buffer
+                item = builder.load_vector(rows[index], dtypes[index], 1)
+                builder.store(builder.broadcast(item, lanes), buffers[index])
+                is_broadcast = builder.icmp_signed("==", strides[index], WORD(0))
+                sources[index] = builder.select(is_broadcast, buffers[index], rows[index])
+            emit_columns(sources, WORD(0), vector_stop, lanes)
+        with builder.if_then(builder.icmp_signed("<", vector_stop, column_count)):
+            emit_columns(rows, vector_stop, column_count, 1)
+
+
+def emit_product(builder: LoopBuilder, vector_count: int, lanes: int) -> None:
+    """The parameter is the length of the sums. Each is added in order, whatever the tile's size.
+
+    A tile that would exceed the output repeats the last row, and shifts its last vector back.
+    """
+    depth, _, row_count, column_count = builder.load_words(builder.function.args[0], 1, 4)
+    (output, output_stride, _), (left, *left_strides), (right, right_stride, _) = load_operands(
+        builder, 3
+    )
+    last_row, last_column = builder.sub(row_count, WORD(1)), builder.sub(column_count, WORD(lanes))
+    zeros = get_vector_type("f4", lanes)(None)
+    with (
+        builder.repeat(WORD(0), column_count, vector_count * lanes) as first_column,
+        builder.repeat(WORD(0), row_count, TILE_ROW_COUNT) as first_row,
+    ):
+        rows = [
+            builder.call_intrinsic("smin", builder.add(first_row, WORD(index)), last_row)
+            for index in range(TILE_ROW_COUNT)
+        ]
+        columns = [builder.add(first_column, WORD(index * lanes)) for index in range(vector_count)]
+        columns[-1] = builder.call_intrinsic("smin", columns[-1], last_column)
+        left_rows = [builder.advance(left, row, left_strides[0]) for row in rows]
+        right_columns = [builder.advance(right, column, WORD(4)) for column in columns]
+        entry = builder.block
+        with builder.repeat(WORD(0), depth) as index:
+            partial_sums = [[builder.phi(zeros.type) for _ in columns] for _ in rows]
+            vectors = [
+                builder.load_vector(builder.advance(pointer, index, right_stride), "f4", lanes)
+                for pointer in right_columns
+            ]
+            results = []
+            for pointer, row, sums in zip(left_rows, rows, partial_sums, strict=True):
+                item = builder.load_vector(
+                    builder.advance(pointer, index, left_strides[1]), "f4", 1
+                )
+                factor = builder.broadcast(item, lanes)
+                for vector, column, total in zip(vectors, columns, sums, strict=True):
+                    result = builder.call_intrinsic("fmuladd", factor, vector, total)
+                    total.add_incoming(zeros, entry)
+                    total.add_incoming(result, builder.block)
+                    results.append((result, row, column))
+        for result, row, column in results:
+            pointer = builder.advance(builder.advance(output, row, output_stride), column, WORD(4))
+            builder.store(result, pointer, align=1)
+
+
+def emit_transposition(builder: LoopBuilder, lanes: int) -> None:
+    """Copy an input with contiguous columns in square tiles. The last ones are shifted back."""
+    counts = builder.load_words(builder.function.args[0], 3, 2)
+    (output, output_stride, _), (source, _, source_stride) = load_operands(builder, 2)
+    with (
+        builder.repeat(WORD(0), counts[0], lanes) as first_row,
+        builder.repeat(WORD(0), counts[1], lanes) as first_column,
+    ):
+        row, column = (
+            builder.call_intrinsic("smin", index, builder.sub(count, WORD(lanes)))
+            for index, count in zip((first_row, first_column), counts, strict=True)
+        )
+        source = builder.advance(builder.advance(source, row, WORD(4)), column, source_stride)
+        output = builder.advance(builder.advance(output, column, WORD(4)), row, output_stride)
+        vectors = [
+            builder.load_vector(builder.advance(source, WORD(index), source_stride), "f4", lanes)
+            for index in range(lanes)
+        ]
+        half = lanes // 2
+        masks = [
+            get_vector_type("i4", lanes)([start + x // 2 + x % 2 * lanes for x in range(lanes)])
+            for start in (0, half)
+        ]
+        for _ in range(half.bit_length()):  # interleaving log2(lanes) times transposes the tile
+            pairs = zip(vectors[:half], vectors[half:], strict=True)
+            vectors = [builder.shuffle_vector(*pair, mask) for pair in pairs for mask in masks]
+        for index, vector in enumerate(vectors):
+            builder.store(vector, builder.advance(output, WORD(index), output_stride), align=1)
+
+
+def build_module(loops: list[Any], data_offset: int) -> Value:
+    """Return `run_instructions(table, table size, NumPy arrays)`, followed by the `loops`."""
+    module = ir.Module()
+    main = LoopBuilder(module, "run_instructions", [POINTER, WORD, POINTER])
+    table, table_size, arrays = main.function.args
+    with (
+        main.if_then(main.icmp_signed(">", table_size, WORD(0))),
+        main.repeat(WORD(0), table_size, 8 * FIELD_COUNT * (1 + OPERAND_COUNT)) as position,
+    ):
+        instruction = main.advance(table, position, WORD(1))
+        loop_index, _, matrix_count = main.load_words(instruction, 0, 3)
+        with main.repeat(WORD(0), matrix_count) as matrix:
+            pointers = []
+            for operand in range(1, 1 + OPERAND_COUNT):
+                index, offset, stride = main.load_words(instruction, FIELD_COUNT * operand, 3)
+                array = main.load(main.advance(arrays, index, WORD(8)), typ=POINTER)
+                data = main.load(main.advance(array, WORD(data_offset), WORD(1)), typ=POINTER)
+                pointers.append(main.advance(main.advance(data, offset, WORD(1)), matrix, stride))
+            end = main.append_basic_block()
+            switch = main.switch(loop_index, end)
+            for index, (operation, variant, lanes) in enumerate(loops):
+                builder = LoopBuilder(module, f"loop{index}", [POINTER] * (1 + OPERAND_COUNT))
+                builder.function.linkage = "internal"
+                if operation == "matmul":
+                    emit_product(builder, variant, lanes)
+                elif operation == "transpose":
+                    emit_transposition(builder, lanes)
+                else:
+                    emit_elementwise(builder, operation, variant, lanes)
+                builder.ret_void()
+                switch.add_case(index, block := main.append_basic_block())
+                main.position_at_end(block)
+                main.call(builder.function, [instruction, *pointers])
+                main.branch(end)
+            main.position_at_end(end)
+    main.ret_void()
+    return module
+
+
+def generate_code(module: Value, triple: str, features: str) -> bytes:
+    """Assemble the constants into the code's section, so that it needs no linker."""
+    binding.initialize_all_targets()
+    binding.initialize_all_asmprinters()
+    binding.initialize_native_asmparser()
+    machine = binding.Target.from_triple(triple).create_target_machine(
+        features=features, opt=2, reloc="pic", codemodel="small"
+    )
+    module.triple = triple
+    parsed = binding.parse_assembly(str(module))
+    parsed.verify()
+    assembly = "b run_instructions" if triple.startswith("aarch64") else "jmp run_instructions"
+    assembly = f".text\n{assembly}\n{machine.emit_assembly(parsed)}"
+    assembly = re.sub(r"\.section\s+\.rodata.*", ".text", assembly)
+    assembly = re.sub(r"\.globl.*", "", assembly)
+    # On arm64, an address relative to the instruction replaces a page and an offset in it.
+    assembly = re.sub(r":lo12:[.\w]+", "0", re.sub(r"\badrp\b", "adr", assembly))
+    escaped = assembly.replace('"', r"\22")
+    wrapper = binding.parse_assembly(f'target triple = "{triple}"\nmodule asm "{escaped}"')
+    object_file = binding.ObjectFileRef.from_data(machine.emit_object(wrapper))
+    sections = {section.name(): section.data() for section in object_file.sections()}
+    assert b".rela.text" not in sections, "the code refers to a library"
+    return bytes(sections[b".text"])
+
+
+if __name__ == "__main__":
+    loops, data_offset, triple, features = json.load(sys.stdin)
+    sys.stdout.buffer.write(generate_code(build_module(loops, data_offset), triple, features))

@@ -1,0 +1,89 @@
+"""Loads the machine code of the loops: from the user's cache, or else from `codegen`.
+
+LLVM runs in a child process, because it would double the memory of a site. The code depends on no
+site's data, so all sites of a user share one file, which is in no site's directory or backup.
+"""
+
+import ctypes
+import fcntl
+import json
+import mmap
+import os
+import subprocess
+import sys
+from collections.abc import Callable
+from contextlib import suppress
+from functools import cache
+from pathlib import Path
+
+import xxhash
+
+from splitcast.model.compiler.loops import Target
+from splitcast.release import read_package_file
+
+CHECKSUM_SIZE = 16
+# The arguments are the address and size of a table, and the address of a tuple's first item. A call
+# keeps the GIL, so no two of them run at the same time.
+_PROTOTYPE = ctypes.PYFUNCTYPE(None, ctypes.c_void_p, ctypes.c_int64, ctypes.c_void_p)
+_DATA_OFFSET = object.__basicsize__  # of an ndarray's data pointer, which NumPy's ABI fixes
+
+_mappings: list[mmap.mmap] = []
+
+
+@cache
+def load_entry_point(target: Target) -> Callable[[int, int, int], None]:
+    code = read_machine_code(target)
+    _mappings.append(memory := mmap.mmap(-1, len(code), mmap.MAP_PRIVATE))
+    memory.write(code)
+    address = ctypes.addressof(ctypes.c_char.from_buffer(memory))
+    protect = ctypes.CDLL(None, use_errno=True).mprotect
+    if protect(ctypes.c_void_p(address), len(code), mmap.PROT_READ | mmap.PROT_EXEC):
+        raise OSError(ctypes.get_errno(), "the system forbids running the model's generated code")
+    return _PROTOTYPE(address)
+
+
+def read_machine_code(target: Target) -> bytes:
+    """Without a usable cache, every call generates the code, which takes about a second."""
+    script = read_package_file(Path(__file__).with_name("codegen.py")).decode()
+    request = json.dumps([target.list_loops(), _DATA_OFFSET, target.triple, target.features])
+    key = xxhash.xxh3_128_digest((script + request).encode())
+    try:
+        descriptor = _open_cache_file(f"loops-{key.hex()}")
+    except OSError:
+        return _generate_code(script, request)
+    with open(descriptor, "r+b", buffering=0) as file:
+        fcntl.flock(file, fcntl.LOCK_EX)  # of sites that start together, one generates the code
+        content = file.read()
+        checksum, code = content[:CHECKSUM_SIZE], content[CHECKSUM_SIZE:]
+        if checksum != xxhash.xxh3_128_digest(key + code):
+            code = _generate_code(script, request)
+            with suppress(OSError):  # a full disk
+                file.truncate(0)
+                os.pwrite(descriptor, xxhash.xxh3_128_digest(key + code) + code, 0)
+        return code
+
+
+def _open_cache_file(name: str) -> int:
+    """Raise OSError unless only this user can have written the file."""
+    root = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
+    directory = Path(root, "splitcast")
+    if not directory.is_absolute():
+        raise FileNotFoundError("the user has no home directory")
+    directory.mkdir(0o700, parents=True, exist_ok=True)
+    descriptor = os.open(directory / name, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
+    status = os.fstat(descriptor)
+    if status.st_uid != os.geteuid() or status.st_mode & 0o022 or status.st_nlink != 1:
+        os.close(descriptor)
+        raise PermissionError(f"another user can write {name}")
+    return descriptor
+
+
+def _generate_code(script: str, request: str) -> bytes:
+    command = [sys.executable, "-P", "-c", script]
+    result = subprocess.run(command, input=request.encode(), capture_output=True)
+    if result.returncode or not result.stdout:
+        raise RuntimeError(
+            f"generating the model's machine code failed with exit status {result.returncode}:"
+            f" {result.stderr.decode(errors='replace')[-2000:]}"
+        )
+    return result.stdout
