@@ -156,6 +156,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [The promise checks](promise-check.md)
 - [Tables of the promise check at `7363543` and `206f72f`](promise-check-tables.md)
 - [The promise check of 0.7.0](promise-check-0.7.0.md)
+- [The promises under the national load, with faults](national-faults.md)
 - [Checking the promises on real machines](real-machine-verification.md)
 
 ## Releases

@@ -11,11 +11,12 @@ from pathlib import Path
 import click
 
 from verification.checks.faults import build_fault_reports, check_faults
+from verification.checks.feeds import check_feeds
 from verification.checks.replicas import build_failover_reports, check_replicas
 from verification.checks.responses import check_responses
 from verification.checks.restrictions import check_restrictions
 from verification.checks.storage import check_storage
-from verification.checks.timeline import load_timeline
+from verification.checks.timeline import Timeline, load_timeline
 from verification.latency import build_histogram, summarize_histogram
 
 FAULT_TEMPLATE = """\
@@ -23,7 +24,7 @@ FAULT_TEMPLATE = """\
   healthy sites:  {healthy}; {late_fraction:.2%} sent late; slowest update rate {slowest:.1%}
   affected sites: {affected}; write statuses {affected_write_statuses}
   after its end:  serving {serving_delay_s} s, training {training_delay_s} s, \
-joint {joint_delay_s} s"""
+joint {joint_delay_s} s; all edges in use after {edge_delay_s} s"""
 FAILOVER_TEMPLATE = """\
 {name} ({kind}, {site_id}): {summary}
   longest gaps: serving {serving_gap_s} s, training {training_gap_s} s, joint {joint_gap_s} s; \
@@ -35,10 +36,13 @@ REQUESTS_TEMPLATE = (
 
 
 def check_record(directory: Path, busy_host_count: int = 0) -> dict:
-    timeline = load_timeline(directory)
+    return check_timeline(load_timeline(directory), busy_host_count)
+
+
+def check_timeline(timeline: Timeline, busy_host_count: int = 0) -> dict:
     reports = build_fault_reports(timeline, busy_host_count)
     findings = [*check_responses(timeline), *check_storage(timeline), *check_faults(reports)]
-    findings += check_restrictions(timeline)
+    findings += [*check_restrictions(timeline), *check_feeds(timeline)]
     failovers = build_failover_reports(timeline)
     findings += check_replicas(timeline, failovers)
     findings.sort(key=lambda finding: finding.promise)

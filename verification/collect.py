@@ -5,6 +5,7 @@ import json
 import os
 import subprocess
 import sys
+from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
 from datetime import UTC, datetime
@@ -13,14 +14,23 @@ from multiprocessing import get_context
 from pathlib import Path
 
 import click
+import numpy as np
 
 from verification.clock import get_time
 from verification.observer import get_probe_timestamps
-from verification.record import SavedStep, SiteEvidence, write_site_evidence
+from verification.record import (
+    FeedPost,
+    Reading,
+    SavedStep,
+    SiteEvidence,
+    read_events,
+    write_site_evidence,
+)
 from verification.region import Region, Site, list_replicas, load_region
 
 SITE_COMMAND = [sys.executable, "-m", "splitcast", "site"]
 AUDIT_DELAY_S = 11.0
+MAX_EXPORT_GAP_S = 3600  # timestamps that are further apart get separate exports
 
 
 def read_audit(site: Site) -> dict:
@@ -61,9 +71,40 @@ def export_readings(site: Site, timestamps: range) -> list[tuple[str, int, float
     ]
 
 
-def collect_site(site: Site, timestamps: range, record_directory: Path, started_at: float) -> None:
-    steps, readings = read_saved_steps(site), export_readings(site, timestamps)
-    evidence = SiteEvidence(site.site_id, started_at, steps, readings, site.replica_number)
+def export_feed_readings(site: Site, timestamps: list[int]) -> list[Reading]:
+    """Export all quantities of the periods that contain the sorted timestamps."""
+    readings, gaps = [], np.flatnonzero(np.diff(timestamps) > MAX_EXPORT_GAP_S)
+    for period in np.split(timestamps, gaps + 1) if timestamps else []:
+        start, end = (f"{datetime.fromtimestamp(x, UTC):%FT%TZ}" for x in period[[0, -1]] + (0, 1))
+        command = [*SITE_COMMAND, "export", site.directory, "--allow-outdated"]
+        command += ["--start", start, "--end", end]
+        text = subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout
+        readings += [
+            (
+                row["detector_id"],
+                int(datetime.fromisoformat(row["timestamp"]).timestamp()),
+                *(float(row[x]) if row.get(x) else None for x in ("flow", "speed", "occupancy")),
+            )
+            for row in csv.DictReader(text.splitlines())
+        ]
+    return readings
+
+
+def collect_site(
+    site: Site,
+    feed_timestamps: list[int],
+    timestamps: range,
+    record_directory: Path,
+    started_at: float,
+) -> None:
+    evidence = SiteEvidence(
+        site.site_id,
+        started_at,
+        read_saved_steps(site),
+        export_readings(site, timestamps),
+        site.replica_number,
+        export_feed_readings(site, feed_timestamps),
+    )
     write_site_evidence(record_directory, evidence)
 
 
@@ -79,8 +120,11 @@ def collect_evidence(region: Region, record_directory: Path, host: str | None = 
         record_directory=record_directory,
         started_at=get_time(),
     )
+    fed = defaultdict(set)
+    for post in read_events(record_directory, FeedPost):
+        fed[post.site_id].update(reading[1] for reading in post.readings)
     with ProcessPoolExecutor(len(os.sched_getaffinity(0)), get_context("spawn")) as executor:
-        list(executor.map(collect, replicas))
+        list(executor.map(collect, replicas, (sorted(fed[each.site_id]) for each in replicas)))
 
 
 @click.command(help=__doc__)

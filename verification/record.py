@@ -9,6 +9,7 @@ verification.clock.
     status-NAME.jsonl     StatusPoll lines (verification.observer)
     steps-NAME.jsonl      StepPoll lines (verification.observer)
     writes-NAME.jsonl     ReadingWrite lines (verification.observer)
+    posts-NAME.jsonl      FeedPost lines (whoever feeds the sites)
     faults-NAME.jsonl     Fault lines (whoever injects the faults)
     changes-NAME.jsonl    Restriction lines (whoever reconfigures the sites)
     sites/*.json.gz       SiteEvidence per replica: audit log and readings (verification.collect)
@@ -119,6 +120,24 @@ class ReadingWrite(msgspec.Struct, frozen=True):
     replica_number: int = 0  # that received it
 
 
+# detector_id, timestamp, flow, speed and occupancy
+Reading = tuple[str, int, float | None, float | None, float | None]
+
+
+class FeedPost(msgspec.Struct, frozen=True):
+    """Readings that a site has acknowledged, or that its pulled source has long been offered.
+
+    All posts of one (detector_id, timestamp) have the same values.
+    """
+
+    file_prefix: ClassVar[str] = "posts"
+    site_id: str
+    sent_at: float
+    received_at: float
+    readings: list[Reading]
+    is_pulled: bool = False  # the feed keeps them, so the site must also get them after a loss
+
+
 class Fault(msgspec.Struct, frozen=True):
     """One fault window. end is when it was lifted: SIGCONT, process start, heal, disk repaired.
 
@@ -126,6 +145,7 @@ class Fault(msgspec.Struct, frozen=True):
     empty_disk, restore (which keeps the readings), full_disk, stalled_disk and worker. site_ids are
     the sites it hit; for a partition, those of one side. A fault of replicas has the kind minority
     (the site must go on), replica_disk (likewise; the replica starts empty at end) or majority.
+    The kind service is the loss of a feed, a relay or the registrar, and names all sites.
     Entries with the same name form one fault whose times differ from site to site.
     """
 
@@ -174,9 +194,10 @@ class SiteEvidence(msgspec.Struct, frozen=True):
     saved_steps: list[SavedStep]
     readings: list[tuple[str, int, float]]  # (detector_id, timestamp, flow)
     replica_number: int = 0
+    feed_readings: list[Reading] = []  # the export of the periods that have a FeedPost
 
 
-Event = TypeVar("Event", StatusPoll, StepPoll, ReadingWrite, Fault, Restriction)
+Event = TypeVar("Event", StatusPoll, StepPoll, ReadingWrite, FeedPost, Fault, Restriction)
 
 
 def write_region(directory: Path, region: Region) -> None:

@@ -9,7 +9,7 @@ import numpy as np
 from verification.checks.findings import Finding
 from verification.checks.timeline import REPLICA_KINDS, RESTART_KINDS, SiteTimeline, Timeline
 from verification.latency import build_histogram, summarize_histogram
-from verification.record import MODES, Failure, Fault
+from verification.record import MODES, NEIGHBOR_UNUSED, RECORDED_NEIGHBOR_COUNT, Failure, Fault
 
 RECOVERY_WINDOW_S = 10.0  # a fault's window includes this much time after its end
 MIN_UPDATE_FRACTION = 0.95
@@ -19,7 +19,10 @@ MAX_JOINT_DELAY_S = 10.0
 MAX_P99_MS = 10.0
 LATE_SEND_DELAY_US = 1000
 FAILURE_EXAMPLE_COUNT = 4
-NETWORK_KINDS = ("partition", "network", "reconfiguration")  # sites must serve and train
+NETWORK_KINDS = ("partition", "network", "reconfiguration", "service")  # sites serve and train
+MASKED_KINDS = ("minority", "replica_disk", "service")  # the edges must recover during the fault
+INPUT_EXPIRY_S = 2.0  # an embedding from before a fault may be in use for this long
+MAX_EDGE_DELAY_S = 120.0  # a longer delay is reported as inf
 SERVING_KINDS = ("full_disk", "stalled_disk", "worker")  # the sites must keep serving
 
 
@@ -44,6 +47,9 @@ class FaultReport:
     serving_delay_s: float
     training_delay_s: float
     joint_delay_s: float
+    # Seconds until each edge of the region had been in use again. They count from the start of a
+    # fault of MASKED_KINDS, where INPUT_EXPIRY_S is the minimum, and otherwise from its end.
+    edge_delay_s: float
     untrained_edges: list[tuple[str, str]]  # no gradient applied during the fault
 
 
@@ -80,6 +86,30 @@ def measure_recovery(timeline: Timeline, site_id: str, end: float) -> list[float
     )
     conditions = (True, steps >= new_step, site.responses["mode"] == MODES.index("joint"))
     return [site.received_at[is_later & mask].min(initial=np.inf) - end for mask in conditions]
+
+
+def find_last_edge_use(site: SiteTimeline, start: float) -> float:
+    """Return when the requests from start on had been answered with each neighbor at least once."""
+    window = slice(*np.searchsorted(site.received_at, [start, start + MAX_EDGE_DELAY_S]))
+    responses, neighbor_count = site.responses[window], len(site.site.neighbors)
+    further_count = max(neighbor_count - RECORDED_NEIGHBOR_COUNT, 0)
+    is_used = np.column_stack(
+        [
+            responses["neighbor_lags"][:, :neighbor_count] != NEIGHBOR_UNUSED,
+            responses["further_neighbor_count"] == further_count,
+        ]
+    )
+    is_used[site.sent_at[window] < start] = False
+    if not is_used.any(axis=0).all():
+        return np.inf
+    return float(site.received_at[window][is_used.argmax(axis=0).max()])
+
+
+def measure_edge_delay(timeline: Timeline, kind: str, start: float, end: float) -> float:
+    origin = start if kind in MASKED_KINDS else end
+    first_time = max(origin, start + INPUT_EXPIRY_S)
+    times = (find_last_edge_use(site, first_time) for site in timeline.sites.values())
+    return round(max(times) - origin, 2)
 
 
 def list_untrained_edges(site: SiteTimeline, start: float, end: float) -> list[tuple[str, str]]:
@@ -159,6 +189,7 @@ def build_fault_report(
         serving_delay_s=serving_delay_s,
         training_delay_s=training_delay_s,
         joint_delay_s=joint_delay_s,
+        edge_delay_s=measure_edge_delay(timeline, parts[0].kind, start, end),
         untrained_edges=[
             edge
             for site in affected
@@ -181,9 +212,13 @@ def build_fault_reports(timeline: Timeline, busy_host_count: int) -> list[FaultR
     busy_site_ids = find_busy_sites(timeline, busy_host_count)
     groups = defaultdict(list)
     for fault in timeline.faults:
-        if fault.kind not in REPLICA_KINDS:
-            groups[fault.name].append(fault)
-    return [build_fault_report(timeline, parts, busy_site_ids) for parts in groups.values()]
+        groups[fault.name].append(fault)
+    return [
+        build_fault_report(timeline, parts, busy_site_ids)
+        for parts in groups.values()
+        # A fault of the replicas of every site leaves no healthy site, and has FailoverReports.
+        if parts[0].kind not in REPLICA_KINDS or not all(x.replicas for x in timeline.region.sites)
+    ]
 
 
 def check_faults(reports: list[FaultReport]) -> Iterator[Finding]:

@@ -10,7 +10,7 @@ from verification.checks.findings import Finding
 from verification.checks.storage import Results
 from verification.checks.timeline import REPLICA_KINDS, SiteTimeline, Timeline
 from verification.latency import build_histogram, summarize_histogram
-from verification.record import MODES, Fault
+from verification.record import MODES, Defect, Fault
 
 LEASE_S = 0.8
 HOLD_S = 1.0  # for which a replica holds requests before it answers 503
@@ -64,13 +64,14 @@ def build_failover_report(timeline: Timeline, fault: Fault, site_id: str) -> Fai
     start = fault.end if fault.kind == "majority" else fault.start - site.clock_skew_s
     first_indexes = np.sort(np.unique(site.responses["step"], return_index=True)[1])
     is_joint = site.responses["mode"] == MODES.index("joint")
+    is_loaded = site.responses["defects"] & Defect.NOT_LOADED == 0
     return FailoverReport(
         name=fault.name,
         kind=fault.kind,
         site_id=site_id,
         requests=summarize_histogram(build_histogram(requests)),
         success_fraction=float(is_successful.sum() / max(len(requests), 1)),
-        serving_gap_s=get_longest_gap(site.received_at, start, end),
+        serving_gap_s=get_longest_gap(site.received_at[is_loaded], start, end),
         training_gap_s=get_longest_gap(site.received_at[first_indexes], start, end),
         joint_gap_s=get_longest_gap(site.received_at[is_joint], start, end),
         catch_up_s=measure_catch_up(site, fault),

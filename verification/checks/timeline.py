@@ -11,6 +11,7 @@ from verification import record
 from verification.record import (
     Defect,
     Fault,
+    FeedPost,
     ReadingWrite,
     Restriction,
     SiteEvidence,
@@ -34,6 +35,7 @@ class SiteTimeline:
     polls: list[StatusPoll]
     step_polls: list[StepPoll]
     writes: list[ReadingWrite]
+    posts: list[FeedPost]
     faults: list[Fault]
     restrictions: list[Restriction]
     replica_evidence: list[SiteEvidence]
@@ -132,8 +134,8 @@ def load_timeline(directory: Path) -> Timeline:
         if restriction.kind == "removed":
             recheck_neighbors(requests, region, restriction)
     evidence = record.read_site_evidence(directory)
-    polls, step_polls, writes = defaultdict(list), defaultdict(list), defaultdict(list)
-    for event_type, groups in ((StatusPoll, polls), (StepPoll, step_polls), (ReadingWrite, writes)):
+    events = {key: defaultdict(list) for key in (StatusPoll, StepPoll, ReadingWrite, FeedPost)}
+    for event_type, groups in events.items():
         for event in sorted(record.read_events(directory, event_type), key=lambda e: e.sent_at):
             groups[event.site_id].append(event)
     order = np.argsort(requests["site_index"], kind="stable")
@@ -147,9 +149,10 @@ def load_timeline(directory: Path) -> Timeline:
         sites[site.site_id] = SiteTimeline(
             site=site,
             responses=rows.take(arrival_order[is_parsed[arrival_order]]),
-            polls=polls[site.site_id],
-            step_polls=step_polls[site.site_id],
-            writes=writes[site.site_id],
+            polls=events[StatusPoll][site.site_id],
+            step_polls=events[StepPoll][site.site_id],
+            writes=events[ReadingWrite][site.site_id],
+            posts=events[FeedPost][site.site_id],
             faults=[fault for fault in faults if site.site_id in fault.site_ids],
             restrictions=[item for item in restrictions if item.site_id == site.site_id],
             replica_evidence=[part for part in evidence if part.site_id == site.site_id],

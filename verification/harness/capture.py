@@ -56,8 +56,8 @@ def open_capture_socket() -> socket.socket:
     return capture
 
 
-def capture_packets(record_directory: Path, key_log_path: Path) -> None:
-    inspector = PacketInspector(read_region(record_directory), KeyLog(key_log_path))
+def capture_packets(record_directory: Path, key_log_path: Path, has_services: bool) -> None:
+    inspector = PacketInspector(read_region(record_directory), KeyLog(key_log_path), has_services)
     stopped = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stopped.set())
     with open_capture_socket() as capture:
@@ -80,4 +80,4 @@ def capture_packets(record_directory: Path, key_log_path: Path) -> None:
 
 
 if __name__ == "__main__":
-    capture_packets(*map(Path, sys.argv[1:]))
+    capture_packets(Path(sys.argv[1]), Path(sys.argv[2]), "--services" in sys.argv[3:])

@@ -7,6 +7,7 @@ from ipaddress import IPv4Address
 
 from verification.checks.findings import Finding
 from verification.harness.markers import find_marker_encoding
+from verification.harness.network import RELAY_ADDRESSES, WEB_ADDRESSES
 from verification.harness.results import add_result
 from verification.harness.tls_stream import KeyLog, StreamError, TcpStream, TlsStream
 from verification.harness.wire_format import RecordParser
@@ -28,7 +29,11 @@ class Flow:
 
 
 class PacketInspector:
-    def __init__(self, region: Region, key_log: KeyLog) -> None:
+    """With has_services, sites may also reach the addresses of relays and of web servers."""
+
+    def __init__(self, region: Region, key_log: KeyLog, has_services: bool = False) -> None:
+        self._relay_addresses = {int(IPv4Address(x)) for x in RELAY_ADDRESSES if has_services}
+        self._web_addresses = {int(IPv4Address(x)) for x in WEB_ADDRESSES if has_services}
         self._sites = {
             int(IPv4Address(replica.host)): replica for replica in list_replicas(region.sites)
         }
@@ -49,8 +54,12 @@ class PacketInspector:
         site, recipient = self._sites[source], self._sites.get(destination)
         if recipient and recipient.site_id == site.site_id:
             return  # replication, which does not leave the site
+        if destination in self._web_addresses:
+            return  # a poll, which is no peer traffic
         self.packets[site.site_id].extend((sent_at, size + ETHERNET_HEADER_SIZE))
         add_result(self.completeness, site.site_id, size > MTU and f"packet of {size} bytes")
+        if destination in self._relay_addresses:
+            return  # it counts for P7, but the relay's exchange precedes the TLS records
         problem = None
         if protocol == TCP_PROTOCOL and recipient and recipient.site_id in site.neighbors:
             self._inspect_segment(source, destination, packet[(first_byte & 15) * 4 : size])

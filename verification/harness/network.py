@@ -9,6 +9,8 @@ from verification.harness.commands import run_command, run_service
 from verification.region import Site, list_replicas
 
 CLIENT_ADDRESS = IPv4Address("198.18.0.1")  # in the range that RFC 2544 reserves for benchmarks
+RELAY_ADDRESSES = ("198.18.0.2", "198.18.0.3")
+WEB_ADDRESSES = REGISTRAR_ADDRESS, FEED_ADDRESS = ("198.18.0.4", "198.18.0.5")
 FIRST_SITE_ADDRESS = IPv4Address("198.18.1.1")
 NAMESPACE_DIRECTORY = Path("/run/netns")
 DELAY_DEVICE = "delay0"
@@ -42,6 +44,7 @@ class Network:
             [
                 "link set lo up",
                 f"address add {CLIENT_ADDRESS}/32 dev lo",
+                *(f"address add {x}/32 dev lo" for x in (*RELAY_ADDRESSES, *WEB_ADDRESSES)),
                 f"tuntap add {DELAY_DEVICE} mode tun",
                 f"link set {DELAY_DEVICE} txqueuelen 10000 up",
                 f"route add default dev {DELAY_DEVICE} table 100",

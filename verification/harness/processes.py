@@ -32,6 +32,7 @@ class SiteProcesses:
         self._disk_lock = threading.Lock()
         self._killed_names: set[str] = set()  # until their next start
         self._environment = os.environ | {"HARNESS_KEY_LOG": str(record_directory / KEY_LOG_FILE)}
+        self.server_counts: dict[str, int] = {}  # by site_id, for `site run --servers`
         self.set_source(source)
 
     def __enter__(self) -> "SiteProcesses":
@@ -65,6 +66,8 @@ class SiteProcesses:
             command = ["taskset", "--cpu-list", self._cpus] if self._cpus else []
             command += self._network.get_command_prefix(site.name) if self._network else []
             command += [*SPLITCAST, "site", "run", site.directory]
+            if server_count := self.server_counts.get(site.site_id):
+                command += ["--servers", server_count]
             with self.get_log_path(site).open("ab") as log:
                 self._processes[site.name] = start_process(
                     *command, stdout=log, stderr=log, env=self._environment

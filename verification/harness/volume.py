@@ -1,8 +1,10 @@
 """An ext4 file system on a loop device, which can fill up, stall and lose unsynced writes."""
 
 import errno
+import fcntl
 import os
 import shutil
+import struct
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -11,21 +13,24 @@ from verification.harness.commands import run_command
 
 FREE_BYTES = 48 << 20
 LOOP_DEVICE_MAJOR = 7
+EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH = 0x8004587D, 2
 
 
 class Volume:
     """Holds the content of directory while the context is open."""
 
-    def __init__(self, directory: Path) -> None:
-        self._directory = directory
+    def __init__(self, directory: Path, free_bytes: int = FREE_BYTES) -> None:
+        self._directory, self._free_bytes = directory, free_bytes
         self._image = directory.with_suffix(".img")
 
     def __enter__(self) -> "Volume":
         used_bytes = sum(path.stat().st_size for path in self._directory.rglob("*"))
-        size = f"{(2 * used_bytes + FREE_BYTES) >> 20}M"
+        size = f"{(2 * used_bytes + self._free_bytes) >> 20}M"
         run_command(
             "mkfs.ext4", "-F", "-b", 4096, "-m", 0, "-d", self._directory, self._image, size
         )
+        shutil.rmtree(self._directory)
+        self._directory.mkdir()
         self._mount_image()
         return self
 
@@ -60,12 +65,14 @@ class Volume:
 
     def drop_unsynced_writes(self) -> None:
         """Remount with only the blocks that reached the device. No process may use the volume."""
-        blocks = None
-        while (current_blocks := self._image.read_bytes()) != blocks:  # writeback may be running
-            blocks = current_blocks
+        self._require_loop_device()
+        descriptor = os.open(self._directory, os.O_DIRECTORY)
+        try:  # from here on, the file system writes neither data nor its journal
+            flags = struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH)
+            fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, flags)
+        finally:
+            os.close(descriptor)
         self._unmount_image()
-        self._image.unlink()
-        self._image.write_bytes(blocks)
         self._mount_image()
 
     def _mount_image(self) -> None:
