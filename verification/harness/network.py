@@ -100,6 +100,7 @@ class Network:
             ]
         )
         commands = [
+            "link set lo up",  # a replica commits its refreshed manifest through its own address
             "link set eth0 addrgenmode none",
             "link set eth0 up",
             f"address add {address}/32 dev eth0",
