@@ -1,10 +1,12 @@
 """Forecasts that need no training. They are NaN for a detector without a usable reading."""
 
-from functools import partial
+from typing import NamedTuple
 
 import numpy as np
+import xxhash
 
 from splitcast.history.history import History
+from splitcast.history.screened_readings import PAST_AGE_S
 from splitcast.schema.arrays import (
     Booleans,
     Floats,
@@ -16,7 +18,7 @@ from splitcast.schema.arrays import (
     zero_missing,
 )
 from splitcast.schema.quantities import HORIZONS_MIN, UNSPECIFIED_UNIT, Quantity
-from splitcast.schema.time_grid import DAY_S, SATURDAY
+from splitcast.schema.time_grid import DAY_S, HOUR_S, SATURDAY
 
 # Smoothing reaches this far to either side. Further, it would flatten the morning's rise.
 MAX_SMOOTHING_BINS, MAX_SMOOTHING_S = 2, 1200
@@ -40,7 +42,15 @@ MAX_TYPICAL_ERROR = 0.05  # relative, from rounding an occupancy
 MIN_MATURE_DAYS, MATURE_RESOLUTION = 4, 1.02
 # At this multiple of the readings' resolution, a fine step spans several values of a smoothed day.
 MIN_RESOLUTION_RATIO = 25
+# Bounds how far after an origin a kept typical value reads, on the day before: the last label, the
+# rest of its bin, the smoothing and a clock change.
+MAX_LABEL_LEAD_S = 4 * HOUR_S
 _GOLDEN_RATIO = (1 + 5**0.5) / 2
+
+
+class _KeptTypical(NamedTuple):
+    values: Floats  # [D]
+    expiry_timestamp: int  # the latest_timestamp at which its oldest bin leaves the window
 
 
 def compute_typical(
@@ -61,13 +71,8 @@ def compute_typical(
     result can then jump between two times, so it is no course to follow.
     """
     grid = history.grid
-    leads_s = end_times - grid.interval_s - (history.latest_timestamp or 0) - 1
-    first_ages = 1 + np.maximum(leads_s, 0) // DAY_S
-    ages = np.arange(history.parameters.history_days)[:, None]
-    local_times = grid.convert_to_local(end_times) - DAY_S * (first_ages + ages)  # [day, T]
-    times = end_times - DAY_S * (first_ages + ages)
-    times += local_times - grid.convert_to_local(times.ravel()).reshape(times.shape)
-    radius = min(MAX_SMOOTHING_BINS, MAX_SMOOTHING_S // grid.bin_s)
+    times, local_times, first_ages = _list_earlier_times(history, end_times)
+    ages, radius = np.arange(len(times))[:, None], _get_smoothing_radius(history)
     distances = np.arange(-radius, radius + 1)
     offsets, kernel = grid.bin_s * distances, (radius + 1 - np.abs(distances)).astype(np.float32)
     means = history.read_means(np.add.outer(offsets, times), quantity)  # [bin, day, T, D]
@@ -106,6 +111,56 @@ def compute_typical(
     return typical
 
 
+def _list_earlier_times(
+    history: History, end_times: Integers
+) -> tuple[Integers, Integers, Integers]:
+    """Return the Unix and the local times [day, T] of earlier days, and the first one's age [T]."""
+    grid = history.grid
+    leads_s = end_times - grid.interval_s - (history.latest_timestamp or 0) - 1
+    first_ages = 1 + np.maximum(leads_s, 0) // DAY_S
+    ages_s = DAY_S * (first_ages + np.arange(history.parameters.history_days)[:, None])
+    local_times, times = grid.convert_to_local(end_times) - ages_s, end_times - ages_s
+    times += local_times - grid.convert_to_local(times.ravel()).reshape(times.shape)
+    return times, local_times, first_ages
+
+
+def _get_smoothing_radius(history: History) -> int:
+    return min(MAX_SMOOTHING_BINS, MAX_SMOOTHING_S // history.grid.bin_s)
+
+
+def _get_label_typical(
+    history: History, origin: int, max_bin_share: float = 1, separates_weekdays: bool = False
+) -> Floats:
+    """Return [D, 3]: `compute_typical` of the target at the labels of `origin`.
+
+    An end time is a label of three origins, so its values are kept in `history.past_results`. Those
+    of a whole bin are computed together, since a call costs as much as three more end times.
+    """
+    grid, results, latest = history.grid, history.past_results, history.latest_timestamp or 0
+    key, end_times = (max_bin_share, separates_weekdays), (origin + grid.label_ends_s).tolist()
+    kept: dict[int, _KeptTypical] = results.get(key, {})
+    values = {
+        x: kept[x].values for x in end_times if x in kept and latest < kept[x].expiry_timestamp
+    }
+    if missing := [x for x in end_times if x not in values]:
+        # The bins of different blocks end at different origins, which spreads the work.
+        offset_s = xxhash.xxh32_intdigest(history.detector_ids[0].encode()) * grid.interval_s
+        stops = (x + grid.bin_s - (x + offset_s) % grid.bin_s for x in missing)
+        spans = [range(x, y, grid.interval_s) for x, y in zip(missing, stops, strict=True)]
+        is_kept = _can_keep_typical(history, origin)
+        new_times = np.array(sorted(set(missing).union(*spans if is_kept else ())))
+        rows = compute_typical(history, new_times, max_bin_share, None, 0, separates_weekdays)
+        values |= zip(new_times.tolist(), rows, strict=True)
+        if is_kept:
+            oldest_times = _list_earlier_times(history, new_times)[0][-1]
+            window_s = history.parameters.history_days * DAY_S
+            lifetime_s = window_s - _get_smoothing_radius(history) * grid.bin_s - grid.interval_s
+            entries = map(_KeptTypical, rows, (oldest_times + lifetime_s).tolist())
+            kept = {x: y for x, y in kept.items() if origin < x <= origin + MAX_LABEL_LEAD_S}
+            results[key] = kept | dict(zip(new_times.tolist(), entries, strict=True))
+    return np.array([values[x] for x in end_times]).T.copy()
+
+
 def _find_dissimilar_days(days: Floats, is_same_weekday: Booleans) -> Booleans:
     """Return [day, T, D]: the other weekdays, if each value of this one is far from their mean."""
     own, others = (np.where(x, days, np.nan) for x in (is_same_weekday, ~is_same_weekday))
@@ -137,22 +192,37 @@ def predict_typical(history: History, origin: int) -> Floats:
 
     A read token must not get a reading, so a value that is mostly one bin is withheld.
     """
-    end_times = origin + history.grid.label_ends_s
-    compute_values = partial(
-        compute_typical, history, end_times, MAX_SERVED_BIN_SHARE, separates_weekdays=True
-    )
-    values = compute_values().T.copy()
-    if np.isnan(values).any():
-        replace_nan(values, compute_values(separates_weekdays=False).T)
+    values = _get_exact_typical(history, origin)
     values = round_served_values(history, values, history.parameters.target)
     if history.parameters.target != "occupancy":
         return values
     # Those steps are too coarse for a small occupancy. Many days or digits allow finer ones.
     values[np.sqrt(values) * MAX_TYPICAL_ERROR < _get_served_step(history, "occupancy")] = np.nan
-    mature = compute_values(min_day_count=MIN_MATURE_DAYS).T.copy()
+    end_times = origin + history.grid.label_ends_s
+    mature = compute_typical(
+        history, end_times, MAX_SERVED_BIN_SHARE, None, MIN_MATURE_DAYS, separates_weekdays=True
+    ).T.copy()
     exponent = UNSMOOTHED_STEP_FACTOR if history.grid.bin_s > MAX_SMOOTHING_S else 1
     mature = round_geometrically(mature, MATURE_RESOLUTION**exponent)
     return replace_nan(np.minimum(mature, get_full_occupancy(history)), values)
+
+
+def prepare_typical(history: History, origin: int) -> None:
+    """Do most of the work of `predict_typical`, before the readings of `origin` arrive."""
+    if _can_keep_typical(history, origin):
+        _get_exact_typical(history, origin)
+
+
+def _can_keep_typical(history: History, origin: int) -> bool:
+    """Return whether the typical values of `origin` read only means older than PAST_AGE_S."""
+    return origin + MAX_LABEL_LEAD_S - DAY_S < (history.latest_timestamp or 0) - PAST_AGE_S
+
+
+def _get_exact_typical(history: History, origin: int) -> Floats:
+    values = _get_label_typical(history, origin, MAX_SERVED_BIN_SHARE, separates_weekdays=True)
+    if np.count_nonzero(np.isnan(values)):
+        replace_nan(values, _get_label_typical(history, origin, MAX_SERVED_BIN_SHARE))
+    return values
 
 
 def round_served_values(
@@ -240,7 +310,7 @@ def get_full_occupancy(history: History) -> float:
 
 def predict_profile(history: History, origin: int) -> Floats:
     """Return [D, 3]: the typical value at each horizon, or persistence where there is none."""
-    values = compute_typical(history, origin + history.grid.label_ends_s).T.copy()
+    values = _get_label_typical(history, origin)
     if np.isnan(values).any():
         replace_nan(values, predict_persistence(history, origin))
     return values

@@ -4,6 +4,7 @@ import copy
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import pairwise
+from typing import Any
 from weakref import WeakMethod
 
 import numpy as np
@@ -57,6 +58,8 @@ class History:
         self.exclusions: frozenset[Period] = frozenset()  # whose readings are omitted
         # Weak, since a cycle that exists at a worker's start is never collected.
         self.saving_method: WeakMethod[Callable[[History], None]] | None = None
+        # Results from means older than PAST_AGE_S. It is replaced when any of those changes.
+        self.past_results: dict[object, Any] = {}
         self._has_input = False
         self._columns = {detector_id: index for index, detector_id in enumerate(detector_ids)}
         self.aliases = aliases or {}
@@ -186,7 +189,7 @@ class History:
             with self._write_lock:
                 self._readings, self._has_input = other._readings, other._has_input
                 self.needs_reload = self._has_input and other.exclusions != self.exclusions
-                self.is_loaded = True
+                self.is_loaded = self._readings.has_past_change = True
                 self._publish_changes()
 
     def save_readings(self) -> None:
@@ -202,6 +205,7 @@ class History:
         with self._copy_lock, self._write_lock:
             self._readings, self._has_input = exchange(self._readings), True
             latest_row, self._health = self._readings.targets.latest_row, None
+            self.past_results = {}
             self.latest_timestamp = latest_row * self.grid.interval_s if latest_row >= 0 else None
 
     @property
@@ -408,6 +412,8 @@ class History:
             self._readings.update_means()
             latest_row = self._readings.targets.latest_row
             self.latest_timestamp = latest_row * self.grid.interval_s if latest_row >= 0 else None
+            if self._readings.has_past_change:
+                self._readings.has_past_change, self.past_results = False, {}
             self.version += 1
             self._health = None  # which would keep replaced readings in memory
 

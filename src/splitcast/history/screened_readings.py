@@ -28,6 +28,7 @@ from splitcast.system.foreground import yield_to_foreground
 MAX_COVARIATE = 250.0  # above any speed or occupancy; 255 is a common error code
 MAX_COVARIATE_FLOW = 30_000.0  # above any hourly count, and within the range of float16
 IS_RUN_CAUSE = np.isin(list(Cause), (Cause.STUCK, Cause.DEAD, Cause.CLOSED, Cause.IMPROBABLE))
+PAST_AGE_S = DAY_S // 2  # before the newest reading; a live feed changes no mean that is older
 ONSET_BIN_COUNT = 2  # before the first improbable reading, in which its fault may have begun
 
 
@@ -53,6 +54,7 @@ class ScreenedReadings:
         self.hour_means = Ring(bin_count, self._width, np.float32)  # that end with each bin
         self.screener = Screener(grid, self.target, self._readings, nearby)
         self.snapshot: Snapshot | None = None  # for the first update_means, after all write_rows
+        self.has_past_change = False  # of a mean older than PAST_AGE_S; the owner resets it
         self._changed_row: int | None = None
         self._first_row = NO_ROW
         self._ongoing_rows = np.full(self._width, NO_ROW)
@@ -192,6 +194,7 @@ class ScreenedReadings:
         if (closure_rows != self._closure_rows).any():
             start = min(start, target_row, self._shift_rows[0])
         self._shift_rows, self._closure_rows = shift_rows, closure_rows
+        self.has_past_change |= start < latest_row - PAST_AGE_S // self.grid.interval_s
         stop = latest_row + self.grid.rows_per_bin
         for ring in self.means.values():
             ring.advance_to(stop - 1)

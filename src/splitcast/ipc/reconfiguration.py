@@ -23,20 +23,21 @@ CONFIGURATION_REJECTED = Problem(
     "correct the file, or restart the site if the message asks for that",
 )
 
+ENTRY_EVENTS = fcntl.DN_CREATE | fcntl.DN_DELETE | fcntl.DN_RENAME
+
 logger = logging.getLogger(__name__)
 
 
 @contextmanager
-def watch_directory(directory: Path) -> Iterator[None]:
+def watch_directory(directory: Path, file_events: int = fcntl.DN_MODIFY) -> Iterator[None]:
     """Have the kernel send SIGIO, which ends a process by default, when a watched file changes.
 
     Unlike inotify, which allows a user 128 instances, dnotify serves any number of sites.
     """
-    events = fcntl.DN_MODIFY | fcntl.DN_CREATE | fcntl.DN_DELETE | fcntl.DN_RENAME
     with ExitStack() as stack:
         with suppress(OSError):  # the server also polls, for the targets of symbolic links
             stack.callback(os.close, descriptor := os.open(directory, os.O_RDONLY))
-            fcntl.fcntl(descriptor, fcntl.F_NOTIFY, events | fcntl.DN_MULTISHOT)
+            fcntl.fcntl(descriptor, fcntl.F_NOTIFY, file_events | ENTRY_EVENTS | fcntl.DN_MULTISHOT)
         yield
 
 

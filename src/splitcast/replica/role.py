@@ -30,8 +30,8 @@ from splitcast.storage.readings.loss_report import LOSS_FILE
 from splitcast.storage.steps.checkpoints import CheckpointStore
 from splitcast.system.clocks import read_monotonic
 from splitcast.transport.identity import TlsIdentity
-from splitcast.worker.maintenance import request_maintenance
 from splitcast.worker.runtime import SiteRuntime, TrainingEndedError
+from splitcast.worker.worker_backend import request_maintenance
 
 FOLLOWER_POLL_PERIOD_S = 1.0
 

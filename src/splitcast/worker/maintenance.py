@@ -1,6 +1,6 @@
 """The worker's thread that follows other processes' changes, and expires readings."""
 
-import os
+import fcntl
 import signal
 import time
 from collections.abc import Callable, Iterator
@@ -12,7 +12,9 @@ from splitcast.errors import (
     StorageError,
     StoreRemovedError,
 )
+from splitcast.history.baselines import prepare_typical
 from splitcast.ipc.reconfiguration import report_failure, watch_directory
+from splitcast.protocol.clock import compute_phase
 from splitcast.schema.problems import Problem
 from splitcast.storage.readings.changes import run_operations
 from splitcast.storage.readings.store import ReadingStore
@@ -22,7 +24,10 @@ from splitcast.worker.runtime import SiteRuntime
 from splitcast.worker.worker_backend import WorkerBackend
 
 MIN_PERIOD_S = 0.5  # during an import, which changes the store all the time
-MAX_PERIOD_S = 10.0  # without a change
+MAX_PERIOD_S = 10.0  # without a change by another process
+# A periodic pass waits until a live post is this old, plus up to the rest of MAX_PERIOD_S by site.
+# A region's sites get their posts together, and their new forecasts need the CPUs first.
+MIN_POST_AGE_S = 5.0
 RETENTION_PERIOD_S = 3600
 # Preparing a set of batches leaves 7 MB free in the heap. A release repeats their page faults.
 MEMORY_RELEASE_PERIOD_S = 5.0
@@ -53,7 +58,7 @@ class Maintenance:
         """
         with (
             watch_directory(self._backend.configuration.directory),
-            watch_directory(self._readings.environment.directory),
+            watch_directory(self._readings.environment.directory, fcntl.DN_ATTRIB),
         ):
             while True:
                 # What a recovery has found is saved soon after the first step.
@@ -64,23 +69,33 @@ class Maintenance:
                 if (now := time.monotonic()) >= self._release_time:
                     self._release_time = now + MEMORY_RELEASE_PERIOD_S
                     release_free_memory()
-                if signal.sigtimedwait(
-                    [signal.SIGIO], MAX_PERIOD_S if is_serving else MIN_PERIOD_S
-                ):
-                    time.sleep(MIN_PERIOD_S)
-                    signal.sigtimedwait([signal.SIGIO], 0)
+                self._wait_for_pass(MAX_PERIOD_S if is_serving else MIN_PERIOD_S)
+
+    def _wait_for_pass(self, period_s: float) -> None:
+        is_requested = signal.sigtimedwait([signal.SIGIO], period_s)
+        if not is_requested and period_s == MAX_PERIOD_S and self._backend.live_write_time:
+            phase = compute_phase(self._backend.configuration.site_id)
+            age_s = MIN_POST_AGE_S + phase * (MAX_PERIOD_S - MIN_POST_AGE_S)
+            delay_s = self._backend.live_write_time + age_s - time.monotonic()
+            is_requested = signal.sigtimedwait([signal.SIGIO], max(delay_s, 0))
+        if is_requested:
+            time.sleep(MIN_PERIOD_S)
+            signal.sigtimedwait([signal.SIGIO], 0)
 
     def _run_pass(self) -> None:
         backend, runtime = self._backend, self._runtime
+        write_time, backend.live_write_time = backend.live_write_time, None
+        arrival_time = time.time() - (time.monotonic() - write_time if write_time else 0)
         runtime.load_readings()
         backend.screening.apply_annotations()  # which may exclude readings
         runtime.update_history()
         backend.screening.observe_history(backend.get_origin())
         self._monitor.observe_disk()
-        self._monitor.feed.observe_age(
-            backend.get_origin(), runtime.engine.history.latest_timestamp
-        )
+        history, publisher = runtime.engine.history, runtime.engine.serving_publisher
+        self._monitor.feed.observe_age(publisher.get_origin(arrival_time), history.latest_timestamp)
         if runtime.network:
+            for block in history.blocks:
+                prepare_typical(block, backend.get_origin() + history.grid.interval_s)
             self._monitor.observe_site()
             if backend.role:
                 backend.role.share_loss()
@@ -104,7 +119,3 @@ class Maintenance:
             if self._backend.role or not (state_directory / "checkpoints").exists():
                 raise
             raise StorageError(str(error)) from error  # the site can still train and serve
-
-
-def request_maintenance() -> None:
-    os.kill(os.getpid(), signal.SIGIO)

@@ -26,14 +26,14 @@ from splitcast.storage.steps.checkpoints import CheckpointStore
 from splitcast.system.clocks import read_monotonic
 from splitcast.transport.network import open_listener
 from splitcast.worker.fencing import Fence
-from splitcast.worker.maintenance import Maintenance, request_maintenance
+from splitcast.worker.maintenance import Maintenance
 from splitcast.worker.monitors.site_monitor import SiteMonitor
 from splitcast.worker.publisher import RecordPublisher
 from splitcast.worker.runtime import SiteRuntime
 from splitcast.worker.source_supervisor import SourceHost, SourceSupervisor
 from splitcast.worker.step_loop import ReplicaPolicy, StandalonePolicy, StepLoop
 from splitcast.worker.step_role import StartReplica, WorkerParts
-from splitcast.worker.worker_backend import WorkerBackend
+from splitcast.worker.worker_backend import WorkerBackend, request_maintenance
 
 RECONFIGURATION_RETRY_PERIOD_S = 10.0
 

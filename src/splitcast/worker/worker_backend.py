@@ -1,5 +1,7 @@
 """The worker's side of the API: forwarded requests, and all of its changes of the readings."""
 
+import os
+import signal
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -49,6 +51,7 @@ class WorkerBackend:
         self._channel, self._runtime, self._readings = channel, runtime, readings
         self.role: StepRole | None = None  # None without replicas
         self.writer: CommandWriter = LocalCommandWriter(configuration.directory, readings)
+        self.live_write_time: float | None = None  # of the first since `Maintenance` has reset it
         self.write_lock = threading.Lock()  # no local write is in progress when replication starts
         update_annotations = partial(self.update_file, ANNOTATIONS_FILE)
         period_guard = PeriodGuard(self.get_history, self.read_blocks, update_annotations)
@@ -100,9 +103,12 @@ class WorkerBackend:
         if result is None:  # replicated commands wait for their round trips concurrently
             result = self.writer.apply_operation(operation, _JOB_ID.get())
         _JOB_ID.set(0)
-        if not self._runtime.load_recent_writes():
+        if self._runtime.load_recent_writes():
+            self.live_write_time = self.live_write_time or time.monotonic()
+        else:
             # The loader may be busy with an import, and the readings are durable without it.
             futures.wait([self._loading_thread.submit(self._runtime.load_readings)], LOAD_TIMEOUT_S)
+            request_maintenance()
         return result
 
     def start_loading(self) -> None:
@@ -123,3 +129,8 @@ class WorkerBackend:
         )
         aliases = self.post_configuration.detector_aliases.items()
         return replace(operation, aliases={alias: key for alias, key in aliases if key in ids})
+
+
+def request_maintenance() -> None:
+    """Make `Maintenance` run a pass soon. Any thread may call it."""
+    os.kill(os.getpid(), signal.SIGIO)

@@ -10,6 +10,7 @@ from splitcast.schema.readings import ReadingBlock, ReadingParts
 from splitcast.storage.readings.chunks import (
     Chunk,
     count_differences,
+    count_readings,
     create_chunk,
     find_readings,
     split_block,
@@ -34,6 +35,7 @@ from splitcast.storage.readings.selection import is_superseded, select_layers, s
 from splitcast.storage.readings.stamps import (
     decode_chunk,
     encode_chunk,
+    has_tombstones,
     list_stamps,
     rename_detectors,
     set_stamp,
@@ -65,6 +67,7 @@ class ChunkWrite:
         self.previous = self.merged = self._stored and rename_detectors(self._stored, aliases)
         self.layers = rename_layers(stored_layers, aliases)
         self.new_layers: list[Layer] = []
+        self._addition: Chunk | None = None  # the new content, if it affects no stored cell
         self._aliases = aliases
         pairs = zip(stored_layers, self.layers, strict=True)
         self._is_renamed = any(old.content is not new.content for old, new in pairs)
@@ -74,13 +77,12 @@ class ChunkWrite:
         layers = [*self.layers, *new_layers]
         self.new_layers += exempt_later_sums(layers, self.previous, stamp, interval_s)
         self.merged = compute_readings([*self.layers, *self.new_layers], interval_s)
+        self._addition = self._find_addition()
 
     def commit_layers(self, change_id: str, is_post: bool = False) -> None:
         """Store the new layers. A post's change gets only the cells that it changes."""
         interval_s = self._records.interval_s
-        is_plain = all(layer.content is self.previous for layer in self.layers) and not any(
-            layer.period_s for layer in self.new_layers
-        )
+        is_plain = self._has_plain_layers() and not any(x.period_s for x in self.new_layers)
         if is_plain and self.merged and not (change_id or self._is_appendix):  # one merge suffices
             self._write_chunk(self.merged, [Layer("", self.merged)])
             return
@@ -88,7 +90,7 @@ class ChunkWrite:
         if own and is_post:
             own, final = split_unchanged_cells(own, self.layers, self.previous, interval_s)
         own = _set_change_id(own, change_id)
-        if not self._get_appended_rows():
+        if not self._addition:
             self._keep_covered_cells([_select_final_layers(self.layers)], final, self.layers)
         if is_revision_id(change_id):
             self._write_revision(Revision(self._index, change_id, own))
@@ -140,14 +142,14 @@ class ChunkWrite:
         return count_differences(self.previous, merged)
 
     def count_readings(self) -> OperationResult:
-        if appended := self._get_appended_rows():
-            return count_differences(None, appended)
+        if self._addition:
+            return OperationResult(added=count_readings(self._addition))
         return count_differences(self.previous, self.merged)
 
     def count_posted_readings(self) -> OperationResult:
         """Like `count_readings`, with the counts that only a post's reply has."""
         result, interval_s = self.count_readings(), self._records.interval_s
-        if self._get_appended_rows():
+        if self._addition:
             return result
         marks = mark_layers(self.new_layers, interval_s)
         had_reading, has_reading = (
@@ -180,8 +182,8 @@ class ChunkWrite:
 
     def select_written_readings(self) -> Chunk | None:
         """Return the resulting readings of the intervals and detectors that get a value."""
-        if appended := self._get_appended_rows():
-            return appended
+        if self._addition:
+            return self._addition
         marks = mark_layers(self.new_layers, self._records.interval_s)
         block = decode_chunk(self.merged).align_cells(marks)
         return encode_chunk(block.select_cells(dict.fromkeys(block.values, find_readings(marks))))
@@ -234,14 +236,24 @@ class ChunkWrite:
             self._write_revision(revision)  # a later operation may not have these aliases
         self._records.write_chunk(self._index, self._stored, chunk, layers)
 
-    def _get_appended_rows(self) -> Chunk | None:
-        """Return the new content if it is whole intervals after all others, as from a live feed."""
+    def _has_plain_layers(self) -> bool:
+        """Return whether the layers hold nothing but the readings."""
+        return all(layer.content is self.previous for layer in self.layers)
+
+    def _find_addition(self) -> Chunk | None:
+        """Return the new content if it is whole intervals in empty cells, as from a live feed."""
         if len(self.new_layers) != 1 or self.new_layers[0].period_s != WHOLE_INTERVALS:
             return None
         content = self.new_layers[0].content
         first = content.get_first_timestamp()
-        is_appended = all(layer.content.get_last_timestamp() < first for layer in self.layers)
-        return content if is_appended else None
+        if all(layer.content.get_last_timestamp() < first for layer in self.layers):
+            return content
+        if not self._has_plain_layers() or has_tombstones(content):
+            return None
+        if not self.merged or self.merged.get_last_timestamp() < content.get_last_timestamp():
+            return None  # its last row is empty
+        added_count = count_readings(self.merged) - count_readings(self.previous)
+        return content if added_count == count_readings(content) else None
 
 
 def split_into_layers(

@@ -1,7 +1,7 @@
 """The stored form of consecutive readings, and how readings are merged and compared."""
 
 from collections.abc import Collection, Iterator, Sequence
-from functools import lru_cache
+from functools import lru_cache, reduce
 from itertools import chain, pairwise
 
 import numpy as np
@@ -81,6 +81,8 @@ def are_consecutive(chunks: Sequence[Chunk]) -> bool:
 
 
 def merge_blocks(blocks: Sequence[ReadingBlock]) -> ReadingBlock:
+    if len(blocks) == 1:
+        return blocks[0]
     timestamps, detector_ids = unite_axes(blocks)
     values: dict[Quantity, NDArray[np.float32]] = {}
     for block in blocks:
@@ -154,12 +156,19 @@ def create_tombstones(
     return create_chunk(ReadingBlock(timestamps, columns, dict.fromkeys(block.values, tombstones)))
 
 
+def count_readings(chunk: Chunk | None) -> int:
+    """Return the number of cells in which any quantity has a value."""
+    if not (chunk and chunk.values):
+        return 0
+    masks = [np.isfinite(np.frombuffer(data, "<f4")) for data in chunk.values.values()]
+    return int(np.count_nonzero(reduce(np.logical_or, masks)))
+
+
 def count_differences(old: Chunk | None, new: Chunk | None) -> OperationResult:
     """Count the readings that replacing `old` with `new` adds, overwrites and deletes."""
-    blocks = [chunk.get_block() for chunk in (old, new) if chunk]
-    if len(blocks) < 2:
-        count = sum(int(np.count_nonzero(find_readings(block))) for block in blocks)
-        return OperationResult(deleted=count) if old else OperationResult(added=count)
+    if not (old and new):
+        return OperationResult(added=count_readings(new), deleted=count_readings(old))
+    blocks = old.get_block(), new.get_block()
     axes = unite_axes(blocks)
     before, after = (expand_block(block, *axes) for block in blocks)
     had_reading, has_reading = find_readings(before), find_readings(after)
@@ -176,8 +185,8 @@ def count_differences(old: Chunk | None, new: Chunk | None) -> OperationResult:
 
 
 def unite_axes(blocks: Sequence[ReadingBlock]) -> tuple[NDArray[np.int64], tuple[str, ...]]:
-    timestamps = np.concatenate([block.timestamps for block in blocks])
-    timestamps, _ = np.unique(timestamps, return_index=True)  # this form does not import numpy.ma
+    times = set[int]().union(*[block.timestamps.tolist() for block in blocks])
+    timestamps = np.array(sorted(times), np.int64)
     detector_ids = blocks[0].detector_ids
     if any(block.detector_ids != detector_ids for block in blocks):
         all_ids = chain.from_iterable(block.detector_ids for block in blocks)
@@ -185,6 +194,6 @@ def unite_axes(blocks: Sequence[ReadingBlock]) -> tuple[NDArray[np.int64], tuple
     return timestamps, detector_ids
 
 
-@lru_cache(maxsize=1)
+@lru_cache(maxsize=2)  # those of a chunk, and of a post to it
 def _decode_detector_ids(data: bytes) -> tuple[str, ...]:
     return msgpack.decode(data, type=tuple[str, ...])

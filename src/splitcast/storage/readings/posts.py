@@ -43,7 +43,7 @@ def split_contents(
                 first_row = int(times.searchsorted(times[end] - times[end] % interval_s))
                 end = first_row if first_row > start else end
             rows, start = select_rows(block, slice(start, end)), end
-            if not all(is_present := np.count_nonzero(find_readings(rows), axis=0).tolist()):
+            if not all(is_present := np.logical_or.reduce(find_readings(rows)).tolist()):
                 rows = select_detectors(rows, set(compress(rows.detector_ids, is_present)))
             yield ReadingParts(content.period_s, rows)
 
@@ -91,13 +91,15 @@ def _compute_rows_digest(contents: list[ReadingParts]) -> str:
         digest.update(msgpack.encode((item.period_s, sorted(detector_ids))))
         digest.update(block.timestamps.astype("<i8").tobytes())
         for quantity, values in sorted(block.values.items()):
-            if not np.isnan(values).all():
+            ordered = values.take(columns, axis=1).astype("<f4", copy=False)
+            if np.count_nonzero(is_missing := np.isnan(ordered)) < ordered.size:
+                ordered[is_missing] = -1
                 digest.update(quantity.encode())
-                digest.update(np.nan_to_num(values[:, columns], nan=-1).astype("<f4").tobytes())
+                digest.update(ordered.tobytes())
     return digest.hexdigest()
 
 
 def _plan_operation(contents: list[ReadingParts]) -> StoreReadings:
     blocks = [item.block for item in contents if item.period_s == WHOLE_INTERVALS] or [EMPTY_BLOCK]
     parts = [item for item in contents if item.period_s != WHOLE_INTERVALS]
-    return plan_post(merge_blocks(blocks) if len(blocks) > 1 else blocks[0], parts)
+    return plan_post(merge_blocks(blocks), parts)

@@ -117,8 +117,8 @@ def decode_chunk(chunk: Chunk | None) -> StampedBlock:
     block, stamps = chunk.get_block(), {}
     for (quantity, values), data in zip(block.values.items(), cycle(chunk.stamps)):
         runs = np.frombuffer(data, RUN)
-        array = np.repeat(runs["stamp"], runs["count"]).reshape(values.shape)
-        stamps[quantity] = np.where(np.isnan(values), NO_STAMP, array)
+        stamps[quantity] = runs["stamp"].repeat(runs["count"]).reshape(values.shape)
+        stamps[quantity][np.isnan(values)] = NO_STAMP
     return StampedBlock(block.timestamps, block.detector_ids, block.values, stamps)
 
 
@@ -127,9 +127,13 @@ def encode_chunk(block: StampedBlock, imported: bool = False) -> Chunk | None:
     if not block.values:
         return None
     newest = block.compute_newest_stamps()
-    if not len(rows := np.flatnonzero((newest != NO_STAMP).any(axis=1))):
+    if not (row_count := np.count_nonzero(has_cell := np.logical_or.reduce(newest != NO_STAMP, 1))):
         return None
-    is_shared = all(((each == newest) | (each == NO_STAMP)).all() for each in block.stamps.values())
+    rows = has_cell if row_count < len(has_cell) else slice(None)
+    is_shared = all(
+        each is newest or ((each == newest) | (each == NO_STAMP)).all()
+        for each in block.stamps.values()
+    )
     values = {quantity: array[rows] for quantity, array in block.values.items()}
     chunk = create_chunk(ReadingBlock(block.timestamps[rows], block.detector_ids, values))
     arrays = [newest] if is_shared else block.stamps.values()
@@ -149,17 +153,21 @@ def merge_newest(chunks: Sequence[Chunk]) -> Chunk:
         return replace(merge_chunks(chunks), stamps=runs)
     blocks = [decode_chunk(chunk) for chunk in chunks]
     merged = StampedBlock(*unite_axes(blocks), {}, {})
-    column_by_id = _index_columns(merged.detector_ids)
     for block in blocks:  # each costs as much as its own cells, since there may be thousands
         cells: Any = merged.timestamps.searchsorted(block.timestamps)
         if block.detector_ids != merged.detector_ids:
-            cells = np.ix_(cells, [column_by_id[key] for key in block.detector_ids])
+            columns = map(_index_columns(merged.detector_ids).__getitem__, block.detector_ids)
+            cells = cells[:, None], np.fromiter(columns, np.intp)
         for quantity, new_values in block.values.items():
+            new_stamps, is_first = block.stamps[quantity], quantity not in merged.values
             values = merged.values[quantity] = merged.get_values(quantity)
             stamps = merged.stamps[quantity] = merged.get_stamps(quantity)
-            old, new = stamps[cells], block.stamps[quantity]
-            values[cells] = np.where(new > old, new_values, values[cells])
-            stamps[cells] = np.maximum(old, new)
+            if not is_first:
+                new_values = np.where(
+                    new_stamps > (old := stamps[cells]), new_values, values[cells]
+                )
+                new_stamps = np.maximum(old, new_stamps)
+            values[cells], stamps[cells] = new_values, new_stamps
     chunk = encode_chunk(merged, any(each.imported for each in chunks))
     return chunk or chunks[0]
 
@@ -187,7 +195,8 @@ def find_newest_stamp(chunk: Chunk) -> int:
 
 
 def has_tombstones(chunk: Chunk) -> bool:
-    return any((np.frombuffer(data, "<f4") == TOMBSTONE).any() for data in chunk.values.values())
+    arrays = (np.frombuffer(data, "<f4") for data in chunk.values.values())
+    return any(np.count_nonzero(array == TOMBSTONE) for array in arrays)
 
 
 def remove_tombstones(chunk: Chunk) -> Chunk | None:
@@ -206,12 +215,13 @@ def _index_columns(detector_ids: tuple[str, ...]) -> dict[str, int]:
 
 def _encode_runs(stamps: Stamps) -> bytes:
     """A cell without a stamp extends the run before it."""
-    indexes = np.flatnonzero(stamps != NO_STAMP)
+    indexes = (stamps.ravel() != NO_STAMP).nonzero()[0]
     if not len(indexes):
         return np.array((stamps.size, NO_STAMP), RUN).tobytes()
     present = stamps.take(indexes)
-    is_first = np.append(True, present[1:] != present[:-1])
-    runs = np.empty(np.count_nonzero(is_first), RUN)
-    runs["stamp"] = present[is_first]
-    runs["count"] = np.diff(np.concatenate([[0], indexes[is_first][1:], [stamps.size]]))
+    changes = (present[1:] != present[:-1]).nonzero()[0] + 1
+    bounds = np.concatenate([[0], indexes[changes], [stamps.size]])
+    runs = np.empty(len(changes) + 1, RUN)
+    runs["stamp"] = np.concatenate([present[:1], present[changes]])
+    runs["count"] = bounds[1:] - bounds[:-1]
     return runs.tobytes()

@@ -1,10 +1,11 @@
 """The durable store of a site's readings. `records.py` describes its format."""
 
+import os
 import threading
 import time
 from collections import deque
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -89,16 +90,18 @@ class ReadingStore:
             syncs_marker=True,
             allows_read_only=allows_read_only,
         )
+        self._is_worker = exclusive_reads  # only a site's worker reads exclusively
         self._mapped_chunk_count = 0
         self._has_large_chunks = False  # which the opening of the store has not prefetched
         self._writes: dict[int, Chunk] = {}  # by version: all that a post to this process changed
+        self._write_sizes: dict[int, int] = {}  # the bytes of their values
         self._writes_lock = threading.Lock()
         self.written_version = 0  # after this process's last operation, and so durable
         try:
             with self.open_records() as records:
                 self._summary = _Summary(-1, records.metadata, None)
-            if exclusive_reads and self.environment.count_used_bytes() > MAX_PREFETCH_BYTES:
-                self.environment.evict_rewritten_pages()  # only a worker reads exclusively
+            if self._is_worker and self.environment.count_used_bytes() > MAX_PREFETCH_BYTES:
+                self.environment.evict_rewritten_pages()
         except StorageError:
             self.close()
             raise
@@ -124,15 +127,18 @@ class ReadingStore:
                 latest_timestamp = max(summary.latest_timestamp, write.get_last_timestamp())
                 self._summary = _Summary(commit_id, records.metadata, latest_timestamp)
         self.written_version = version
+        if not self._is_worker:  # the worker watches for this, and not for its own writes
+            with suppress(OSError):
+                os.utime(self._directory)
         return result
 
     def _keep_write(self, version: int, write: Chunk) -> None:
         with self._writes_lock:
-            earlier = self._writes
-            size = sum(map(Chunk.count_value_bytes, earlier.values()))
-            while earlier and (len(earlier) > MAX_KEPT_WRITE_COUNT or size > MAX_KEPT_WRITE_BYTES):
-                size -= earlier.pop(min(earlier)).count_value_bytes()
-            earlier[version] = write
+            sizes = self._write_sizes
+            while len(sizes) > MAX_KEPT_WRITE_COUNT or sum(sizes.values()) > MAX_KEPT_WRITE_BYTES:
+                del sizes[oldest := min(sizes)]
+                self._writes.pop(oldest, None)
+            self._writes[version], sizes[version] = write, write.count_value_bytes()
 
     def _write_restored_screening(self, operation: MergeRecords) -> None:
         path = self._directory.with_name(RESTORED_SCREENING_FILE)
