@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from numpy.testing import assert_allclose, assert_array_equal
 
 from splitcast.history.site_history import SiteHistory
+from splitcast.model import batches, quantity_model
 from splitcast.model import forecaster as forecaster_module
-from splitcast.model import quantity_model
 from splitcast.model.block_network import BlockNetwork
 from splitcast.model.block_schedule import BlockSchedule
 from splitcast.model.config import ModelConfig
@@ -240,3 +240,20 @@ def test_new_model_refreshes_a_limited_number_of_its_unchanged_blocks(region, ca
 
 def read_block_flows(history):
     return history.blocks[-1].read_means(NOON - 300 * np.arange(7 * 288 - 1, -1, -1))
+
+
+def test_late_site_prepares_a_bounded_number_of_blocks_per_call(region, monkeypatch):
+    monkeypatch.setattr(batches, "MAX_UNPREPARED_COUNT", 1)
+    model, prepare, indexes = region.models["hub"], batches.BatchCache._prepare_batches, []
+    monkeypatch.setattr(
+        batches.BatchCache, "_prepare_batches", lambda *x: indexes.append(x[2]) or prepare(*x)
+    )
+    for step in (0, SET_LENGTH - 2):  # the steps between them are missed
+        indexes.clear()
+        region.encode_batch("hub", step)
+        model.prepare_batches(step, 2)
+        assert 1 <= len(indexes) <= 3
+    assert model.has_waiting_batches
+    while model.has_waiting_batches:
+        model.prepare_batches(SET_LENGTH - 2, 2)
+    assert not region.encode_batch("hub", SET_LENGTH).samples.unprepared

@@ -53,6 +53,9 @@ from splitcast.settings.site_configuration import DEFAULT_PEER_BUDGET
 MAX_UNSAVED_STEP_COUNT = MAX_STALENESS  # an older step's gradients and embeddings have expired
 # Of a step period. After a longer commit, a driver reads frames again and calls `renew_inputs`.
 SLOW_COMMIT_FRACTION = 0.2
+# Preparing batches is half of a large site's work. It is done between the steps, for this many
+# blocks per call, so that it delays neither a step, nor a forecast, nor the connections.
+PREPARED_BLOCK_COUNT = 2
 
 
 @dataclass(frozen=True)
@@ -201,7 +204,7 @@ class Engine:
     def get_next_step_time(self) -> float:
         """Return the monotonic time of the next `run_steps`. A received frame may lower it."""
         slot_time = self.clock.get_step_time(self._last_slot + 1, self.exchange.phase)
-        renewal_time = self.publisher.get_renewal_time()
+        renewal_time = 0.0 if self.model.has_waiting_batches else self.publisher.get_renewal_time()
         return min(slot_time, self.recovery.get_pending_deadline(), renewal_time)
 
     def run_steps(self, now: Instant, window: SendWindow | None = None) -> list[PendingStep]:
@@ -218,6 +221,8 @@ class Engine:
         if step <= self._last_slot:
             if now.monotonic >= self.publisher.get_renewal_time():
                 self.renew_inputs(now)
+            elif self.model.has_waiting_batches:
+                self.model.prepare_batches(self.checkpoint.step, PREPARED_BLOCK_COUNT)
             return []
         if self._has_waited_for_disk:
             first_step = max(self._last_slot + 1, step + 1 - MAX_UNSAVED_STEP_COUNT)
@@ -269,8 +274,7 @@ class Engine:
         if self._confirmed:
             self.publisher.publish(self._confirmed)
             self.serving_publisher, self._confirmed = self.publisher, None
-            # Half of a large site's work. Before the commit, it would make every step late.
-            self.model.prepare_batches(self.checkpoint.step)
+            self.model.prepare_batches(self.checkpoint.step, PREPARED_BLOCK_COUNT)
 
     def abort_steps(self, cause: str) -> None:
         """Return to the last saved step. The gradients that the steps consumed stay consumed."""

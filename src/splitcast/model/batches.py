@@ -34,7 +34,7 @@ from splitcast.schema.time_grid import HOUR_S
 
 PREPARED_SAMPLE_COUNT = 800  # rows times detectors; more no longer fit the processor's cache
 OUTAGE_RANGE_S = (1200, 12 * HOUR_S)
-# A step prepares this many unprepared blocks for its embeddings, beside those that it trains.
+# A step of a live site prepares at most this many blocks that it lacks. It trains no others.
 MAX_UNPREPARED_COUNT = 4
 MAX_CACHED_DISTANCE = 3 * CYCLE_LENGTH  # between the numbers of cached batches
 
@@ -87,7 +87,8 @@ class BatchCache:
             for index in range(len(layout.blocks))
         ]
         self._batches: dict[int, Batch] = {}  # by number
-        self._last_step: int | None = None  # of `prepare_next_set`
+        self._last_step: int | None = None  # of `schedule_next_set`
+        self.tasks: deque[tuple[int, int]] = deque()  # a block's index, and its first batch's step
         # In the cycle. A site that sheds most updates uses only some, and prepares only those.
         self._recent_positions = deque(range(CYCLE_LENGTH), maxlen=2 * CYCLE_LENGTH)
 
@@ -112,6 +113,7 @@ class BatchCache:
                 encoder_inputs={moves[x]: y for x, y in batch.encoder_inputs.items() if x in moves},
             )
         self._last_step = other._last_step
+        self.tasks.extend((moves[old], step) for old, step in other.tasks if old in moves)
 
     def get_batch(self, history: SiteHistory | History, step: int, origin: int) -> Batch:
         """The batch may lack the corrections of the last two sets of cycles."""
@@ -123,12 +125,14 @@ class BatchCache:
             )
             others = (index for index in batch.unprepared - indexes if self._block_chunks[index])
             steps = range(step, min(step + self._span, step - step % CYCLE_LENGTH + CYCLE_LENGTH))
-            for index in [*indexes, *islice(others, MAX_UNPREPARED_COUNT)]:
+            selected = [*indexes, *islice(others, MAX_UNPREPARED_COUNT)]
+            is_limited = not self._schedule.has_long_windows
+            for index in selected[: MAX_UNPREPARED_COUNT if is_limited else None]:
                 self._prepare_block(history, index, steps, origin)
         return batch
 
-    def prepare_next_set(self, history: SiteHistory | History, step: int, origin: int) -> None:
-        """Drop the sets before that of `step`, and prepare the step's share of the next set.
+    def schedule_next_set(self, history: SiteHistory | History, step: int) -> None:
+        """Drop the sets before that of `step`, and add the step's share of the next set to `tasks`.
 
         Each block has its own step in a period, and each period completes the next `_span` batches.
         With several blocks, batch i is complete before cycle i, when its embeddings may be needed.
@@ -138,19 +142,23 @@ class BatchCache:
         if min(self._batches, default=first_number) < first_number:
             self._batches = {x: y for x, y in self._batches.items() if x >= first_number}
         last_step, self._last_step = self._last_step, step
-        if set_length == CYCLE_LENGTH or last_step is None:
+        if set_length == CYCLE_LENGTH or (last_step is None and self._schedule.has_long_windows):
             return
         period = set_length // CYCLE_LENGTH * self._span
         lead = period if block_count > 1 else 0
-        tasks = (  # with those of skipped steps, as far as the limit allows
+        first_due = step - step % set_length if last_step is None else last_step + lead + 1
+        self.tasks.extend(  # with those of skipped steps, and of the steps before the start
             (index, due - due % set_length + set_length + due % set_length // period * self._span)
-            for due in range(step + lead, max(last_step, step - set_length) + lead, -1)
+            for due in range(max(first_due, step - set_length), step + lead + 1)
             for index in range((due - self._seed) % period, block_count, period)
         )
-        for index, first_step in islice(tasks, 2 * block_count // period + 2):
-            if first_step > step:
-                steps = range(first_step, first_step + self._span)
-                self._prepare_block(history, index, steps, origin)
+        self.tasks = deque(task for task in self.tasks if task[1] > step)
+
+    def run_tasks(self, history: SiteHistory | History, origin: int, limit: int | None) -> None:
+        """Prepare the oldest `tasks`. A site that lacks the time trains fewer blocks instead."""
+        for _ in range(min(limit or len(self.tasks), len(self.tasks))):
+            index, first_step = self.tasks.popleft()
+            self._prepare_block(history, index, range(first_step, first_step + self._span), origin)
 
     def _get_entry(self, history: SiteHistory | History, step: int, origin: int) -> Batch:
         parameters, layout = history.parameters, self._network.layout

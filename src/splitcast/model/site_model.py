@@ -130,10 +130,16 @@ class SiteModel:
         is_idle = step % self._schedule.set_length < self._schedule.idle_length
         return is_idle and self._network.ledger.is_recorded
 
-    def prepare_batches(self, step: int) -> None:
+    @property
+    def has_waiting_batches(self) -> bool:
+        """Whether `prepare_batches` has left blocks for its next call."""
+        return self._history is not None and bool(self._batches.tasks)
+
+    def prepare_batches(self, step: int, block_limit: int | None = None) -> None:
         """Do the step's share of the next set of batches. Call it after every step."""
         if self._history is not None:
-            self._batches.prepare_next_set(self._history, step, self._origin)
+            self._batches.schedule_next_set(self._history, step)
+            self._batches.run_tasks(self._history, self._origin, block_limit)
 
     def withhold_groups(self, last_origin: int) -> None:
         """Send no group for a time up to last_origin. Call it before the first embedding."""
