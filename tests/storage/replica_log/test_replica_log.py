@@ -12,9 +12,11 @@ from splitcast.errors import CorruptStoreError, StorageError
 from splitcast.replication.configuration import ConfigurationChange
 from splitcast.replication.log import Base, StoreMark, VoteRecord, Write, build_first_base
 from splitcast.replication.messages import Entry, Group, Standing, Step
+from splitcast.storage.common.checksums import add_checksum
 from splitcast.storage.common.step_log import LOG_FILE, LOG_MARKER_FILE, PAGE_SIZE, StepLog
 from splitcast.storage.replica_log import logged_steps, record_store
 from splitcast.storage.replica_log import witness as witness_module
+from splitcast.storage.replica_log.log_records import RecordChanges
 from splitcast.storage.replica_log.store import ReplicaLogStore, read_log
 from splitcast.storage.replica_log.witness import Witness
 from verification.commands.faults import restore_image, save_image
@@ -210,3 +212,27 @@ def test_copied_state_is_suspect_until_it_is_admitted_again(tmp_path):
             assert log.vote.standing is Standing.SUSPECT
             log.put_entry(log.last_index + 1, Entry(3))
             store.write_log(log.take_write())
+
+
+def test_read_is_repeated_if_a_commit_overwrites_its_step_log(tmp_path, monkeypatch):
+    """The reader has seen the old base's marker, and then scans the new base's entries."""
+    with closing(record_store.RecordStore(tmp_path)) as store:
+
+        def commit_value(value):
+            store.commit_changes(RecordChanges({b"key": add_checksum(value)}))
+
+        def read_entries_during_commit(log, base):
+            monkeypatch.undo()
+            marker_id = log._marker.read_id()
+            with monkeypatch.context() as patch:
+                patch.setattr(store._environment, "unmap_pages", lambda: None)  # as another process
+                store._write_database()
+                commit_value(b"new")
+                patch.setattr(type(log._marker), "read_id", lambda _: marker_id)
+                return log.read_entries(base)
+
+        commit_value(b"first")
+        commit_value(b"old")
+        monkeypatch.setattr(StepLog, "read_entries", read_entries_during_commit)
+        with store.begin_read() as records:
+            assert records.logged_changes == {b"key": add_checksum(b"new")}
