@@ -7,12 +7,14 @@ detector. The last line is JSON.
 """
 
 import json
+import math
 import os
 import random
 import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 
 import click
@@ -28,9 +30,10 @@ from benchmarks.reference_load.deployment import (
 from benchmarks.reference_load.freshness import Probe, measure_freshness_s
 from benchmarks.reference_load.national import layout as national
 from benchmarks.reference_load.national.batches import BatchWindow, list_blocks
-from benchmarks.reference_load.national.feed import plan_streams, run_feed
+from benchmarks.reference_load.national.feed import Post, plan_streams, run_feed
 from benchmarks.reference_load.national.region import prepare_region
 from benchmarks.reference_load.national.scenario import MIN_PROBE_RESPONSE
+from benchmarks.reference_load.national.traffic import NationalTraffic
 from benchmarks.reference_load.sampling import measure_pss_mb, sample_site
 from splitcast.cli.cluster import parse_cpu_list
 from splitcast.region.manifest import Manifest
@@ -44,6 +47,7 @@ START_TIMEOUT_S, WARM_UP_S = 600.0, 20.0
 # at least one whole set of batches, and the probes' period one new origin.
 QUIET_S, PROBED_S, EVENT_S = 70.0, 60.0, 20.0
 PROBE_PERIOD_S = 3.7  # so that the probes meet every phase of the steps and of the minute
+WATCHED_STREAM_PERIOD = 3  # the forecasts of every third post of the feed are watched too
 EVENTS = ("correct_old_reading", "import_old_day", "add_link", "add_detector")
 
 
@@ -82,10 +86,10 @@ def wait_for_forecasts(
     raise click.ClickException(f"{layout.hub_id} has not started in {START_TIMEOUT_S:g} s")
 
 
-def run_probes(hub: Site, detector_ids: list[str], duration_s: float) -> float:
-    """Return the longest time from an acknowledgment to its forecast. It consumes detector_ids."""
+def run_probes(hub: Site, unused_probes: list[Probe], duration_s: float) -> float:
+    """Return the longest time from an acknowledgment to its forecast. It consumes the probes."""
     probes = [
-        Probe(hub.site_id, detector_ids.pop(), index * PROBE_PERIOD_S, MIN_PROBE_RESPONSE)
+        unused_probes.pop()._replace(delay_s=index * PROBE_PERIOD_S)
         for index in range(int(duration_s / PROBE_PERIOD_S) + 1)
     ]
     with ThreadPoolExecutor(len(probes)) as executor:
@@ -93,20 +97,30 @@ def run_probes(hub: Site, detector_ids: list[str], duration_s: float) -> float:
         return max(duration_s for duration_s, _ in results)
 
 
-def measure_period(hub: Site, probe_ids: list[str], duration_s: float, manifest: Manifest) -> dict:
-    before = sample_site(hub)
-    freshness_s = run_probes(hub, probe_ids, duration_s) if probe_ids else time.sleep(duration_s)
+def measure_period(hub: Site, probes: list[Probe], duration_s: float, manifest: Manifest) -> dict:
+    before, start_time = sample_site(hub), time.time()
+    freshness_s = run_probes(hub, probes, duration_s) if probes else time.sleep(duration_s)
     after = sample_site(hub)
     elapsed_s = after.status.received_at - before.status.received_at
     update_count = after.status.update_count - before.status.update_count
     return {
         "steps": range(before.status.step or 0, after.status.step or 0),
+        "times": (start_time, time.time()),
         "freshness_s": freshness_s,
         "update_fraction": update_count * manifest.parameters.step_period_s / elapsed_s,
         "cores": (after.cpu_s - before.cpu_s) / elapsed_s,
         "written_gb_per_day": (after.written_bytes - before.written_bytes) / elapsed_s * 86400e-9,
         "memory_gb": measure_pss_mb(hub) / 1000,
     }
+
+
+def summarize_posts(posts: list[Post], periods: dict[str, tuple[float, float]]) -> dict:
+    """Return the failures, and by the prefix of each period, the watched posts' longest delay."""
+    figures: dict[str, float] = {"failed_post_count": sum(bool(post.error) for post in posts)}
+    for prefix, (start, end) in periods.items():
+        delays_s = [x.freshness_s for x in posts if x.freshness_s and start <= x.received_at < end]
+        figures[f"{prefix}feed_freshness_s"] = max(delays_s, default=math.nan)
+    return figures
 
 
 def measure_site(
@@ -127,16 +141,23 @@ def measure_site(
             streams = plan_streams(
                 layout, manifest, region, ends, options["posts"], {*probe_ids}, options["by_road"]
             )
+            streams = [
+                replace(item, is_probed=item.site == hub and index % WATCHED_STREAM_PERIOD == 0)
+                for index, item in enumerate(streams)
+            ]
+            derive = NationalTraffic(layout, manifest, hub.site_id).derive_covariates
+            probes = [Probe(hub.site_id, key, 0, MIN_PROBE_RESPONSE, derive) for key in probe_ids]
             operator = Operator(log_path.parent, layout, manifest, region, cpus)
             with run_feed(streams, "") as feed, ThreadPoolExecutor(1) as executor:
                 time.sleep(WARM_UP_S)
                 figures |= measure_period(hub, [], QUIET_S, manifest)
-                figures["freshness_s"] = measure_period(hub, probe_ids, PROBED_S, manifest)[
-                    "freshness_s"
-                ]
+                period = measure_period(hub, probes, PROBED_S, manifest)
+                figures["freshness_s"] = period["freshness_s"]
+                times = {"": (figures.pop("times")[0], period["times"][1])}
                 for name in EVENTS:
                     event = executor.submit(getattr(operator, name))
-                    period = measure_period(hub, probe_ids, EVENT_S, manifest)
+                    period = measure_period(hub, probes, EVENT_S, manifest)
+                    times[f"{name}_"] = period["times"]
                     figures |= {
                         f"{name}_{x}": period[x] for x in ("freshness_s", "update_fraction")
                     }
@@ -150,7 +171,7 @@ def measure_site(
                 figures |= operator.time_tools()
                 figures["failed_operation_count"] = operator.failure_count
                 feed.request_stop()
-                figures["failed_post_count"] = sum(bool(x.error) for x in feed.wait_for_posts())
+                figures |= summarize_posts(feed.wait_for_posts(), times)
         (directory / "cluster.json").unlink(missing_ok=True)
         with run_splitcast(arguments, cpus, log_path) as cluster:
             figures["restart_s"] = wait_for_forecasts(cluster, directory, layout, log_path)[2]

@@ -1,6 +1,7 @@
 """Measure how long a posted reading takes to reach a site's forecast."""
 
 import time
+from collections.abc import Callable
 from datetime import datetime
 from typing import NamedTuple
 from urllib.parse import quote
@@ -13,6 +14,7 @@ from verification.region import Site
 FRESHNESS_LIMIT_S, TIMEOUT_S = 2.0, 10.0
 RAMP_ROW_COUNT, LEVEL_ROW_COUNT = 15, 15
 MIN_FORECAST_CHANGE = 1.0  # vehicles per interval
+WATCHED_DETECTOR_COUNT, MIN_CHANGED_SHARE = 50, 0.9
 
 
 class Probe(NamedTuple):
@@ -20,6 +22,8 @@ class Probe(NamedTuple):
     detector_id: str
     delay_s: float  # from the first request of the load
     min_response: float = 0.0  # the fraction of the posted change that the forecast must follow
+    # From the detector and its flows. Screening would mask flows that contradict the stored ones.
+    derive_covariates: Callable[[str, np.ndarray], dict[str, np.ndarray]] = lambda *_: {}
 
 
 def build_flows(forecast: float, level: float, last_timestamp: int, interval_s: int) -> dict:
@@ -30,6 +34,16 @@ def build_flows(forecast: float, level: float, last_timestamp: int, interval_s: 
     ramp = np.linspace(forecast**0.5, level**0.5, RAMP_ROW_COUNT) ** 2
     flows = [*ramp, *(level + row % 3 for row in range(LEVEL_ROW_COUNT))]
     return {last_timestamp - age * interval_s: round(x) for age, x in enumerate(reversed(flows))}
+
+
+def build_readings(probe: Probe, flows: dict[int, int]) -> list[dict]:
+    values = np.array([*flows.values()], float)
+    columns = {"flow": values, **probe.derive_covariates(probe.detector_id, values)}
+    return [
+        {"timestamp": timestamp, "detector_id": probe.detector_id}
+        | {name: array.item(row) for name, array in columns.items() if array[row] >= 0}
+        for row, timestamp in enumerate(flows)
+    ]
 
 
 def measure_freshness_s(site: Site, interval_s: int, probe: Probe) -> tuple[float, float]:
@@ -58,8 +72,9 @@ def measure_freshness_s(site: Site, interval_s: int, probe: Probe) -> tuple[floa
             change = (reply["forecasts"][detector_id][0] - before) * np.sign(level - before)
             return latest_timestamp >= last_timestamp and change >= min_change
 
-        post_time = time.monotonic()
-        if client.post_readings(detector_id, flows)[1].get("accepted") != len(flows):
+        body, post_time = {"readings": build_readings(probe, flows)}, time.monotonic()
+        reply = client.send_request("/v1/readings?occupancy_unit=fraction", body)[1]
+        if reply.get("accepted") != len(flows):
             return TIMEOUT_S, TIMEOUT_S
         start = time.monotonic()
         while time.monotonic() < start + TIMEOUT_S:
@@ -68,3 +83,33 @@ def measure_freshness_s(site: Site, interval_s: int, probe: Probe) -> tuple[floa
                 break
             time.sleep(0.02)
         return time.monotonic() - start, time.monotonic() - post_time
+
+
+class ForecastWatch:
+    """Follows the forecasts of a sample of the detectors of a feed's post. Create it before that.
+
+    Unlike a probe, it changes nothing. An ordinary reading moves a forecast only a little.
+    """
+
+    def __init__(self, site: Site, readings: list[dict]) -> None:
+        keys = list(dict.fromkeys(reading["detector_id"] for reading in readings))
+        self._site, self._keys = site, keys[:: -(-len(keys) // WATCHED_DETECTOR_COUNT)]
+        self._before = self._read_values()
+
+    def wait_for_change(self) -> float:
+        """Return the seconds until MIN_CHANGED_SHARE of the detectors have other values."""
+        start = time.monotonic()
+        while time.monotonic() < start + TIMEOUT_S:
+            changes = [x != y for x, y in zip(self._before, self._read_values(), strict=False)]
+            if sum(changes) >= MIN_CHANGED_SHARE * len(self._keys):
+                break
+            time.sleep(0.05)
+        return time.monotonic() - start
+
+    def _read_values(self) -> list:
+        names = ",".join(quote(key, safe="") for key in self._keys)
+        with SiteClient(self._site) as client:
+            status, reply = client.send_request(f"/v1/forecast?detectors={names}&include=speed")
+        if status != 200:
+            return []
+        return [(reply["forecasts"][x], (reply.get("speed") or {}).get(x)) for x in self._keys]

@@ -18,6 +18,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from benchmarks.reference_load.freshness import ForecastWatch
 from benchmarks.reference_load.national.layout import INTERVAL_S, Layout
 from benchmarks.reference_load.national.traffic import NationalTraffic
 from splitcast.model.road_graph import order_detectors
@@ -39,6 +40,7 @@ class Post(NamedTuple):
     received_at: float
     is_last_due: bool  # nothing else of its stream was due when it was sent
     error: str  # empty if all of its readings were accepted
+    freshness_s: float | None = None  # of a probed stream, from `received_at`
 
 
 def post_readings(site: Site, readings: list[dict]) -> str:
@@ -82,6 +84,7 @@ class Stream:
     columns: np.ndarray  # indexes of the site's detectors
     start: int  # the first timestamp
     delay_s: float  # from the end of an interval to its post
+    is_probed: bool = False
 
     def send_posts(self, stop_requested: threading.Event) -> list[Post]:
         posts, start = [], self.start
@@ -94,9 +97,12 @@ class Stream:
                 for timestamp in range(start, end, INTERVAL_S)
                 for reading in self.source.list_readings(timestamp, self.columns)
             ]
+            watch = ForecastWatch(self.site, readings) if self.is_probed and readings else None
             sent_at = time.time()
             error = post_readings(self.site, readings) if readings else ""
-            posts.append(Post(self.site.site_id, sent_at, time.time(), end == due, error))
+            post = Post(self.site.site_id, sent_at, time.time(), end == due, error)
+            freshness_s = watch.wait_for_change() if watch and not error else None
+            posts.append(post._replace(freshness_s=freshness_s))
             if error:
                 stop_requested.wait(RETRY_DELAY_S)
             else:

@@ -32,6 +32,7 @@ from benchmarks.reference_load.national.layout import (
     get_hub_connection_count,
     plan_requests,
 )
+from benchmarks.reference_load.national.traffic import NationalTraffic
 from benchmarks.reference_load.sampling import SiteSample
 from splitcast.region.manifest import Manifest
 from splitcast.schema.time_grid import DAY_S
@@ -111,8 +112,12 @@ class NationalScenario(Scenario):
         candidates = {key: layout.list_live_detectors(key) for key, _ in times}
         for detectors in candidates.values():
             generator.shuffle(detectors)
+        derive = {
+            key: NationalTraffic(layout, self._manifest, key).derive_covariates
+            for key in candidates
+        }
         return [
-            Probe(site_id, candidates[site_id].pop(), delay_s, MIN_PROBE_RESPONSE)
+            Probe(site_id, candidates[site_id].pop(), delay_s, MIN_PROBE_RESPONSE, derive[site_id])
             for site_id, delay_s in times
             if len(candidates[site_id]) > 1
         ]

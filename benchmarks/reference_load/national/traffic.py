@@ -35,9 +35,19 @@ class NationalTraffic:
         flow[block.timestamps[:, None] >= self._death_times] = np.nan
         if self._is_large:
             noise = np.random.default_rng([*self._seed, start]).random(flow.shape, np.float32)
-            speed = self._free_speeds.astype(np.float32) / (1 + np.square((flow / CAPACITY) ** 2))
-            speed = np.maximum(speed * (0.94 + 0.12 * noise), 10).round(1)
-            occupancy = np.minimum(60 * flow / speed * (VEHICLE_LENGTH_KM / LANE_COUNT), 1)
-            speed[flow == 0] = np.nan
-            block.values.update(speed=speed, occupancy=occupancy.round(3))
+            block.values.update(_derive_covariates(flow, self._free_speeds, noise))
         return block
+
+    def derive_covariates(self, detector_id: str, flows: np.ndarray) -> dict[str, np.ndarray]:
+        """Return the speeds and occupancies that go with one detector's flows, if it has any."""
+        free_speed = self._free_speeds[self._traffic.detector_ids.index(detector_id)]
+        noise = np.random.default_rng(self._seed).random(len(flows))
+        return _derive_covariates(flows, free_speed, noise) if self._is_large else {}
+
+
+def _derive_covariates(flow: np.ndarray, free_speeds: np.ndarray, noise: np.ndarray) -> dict:
+    speed = free_speeds.astype(np.float32) / (1 + np.square((flow / CAPACITY) ** 2))
+    speed = np.maximum(speed * (0.94 + 0.12 * noise), 10).round(1)
+    occupancy = np.minimum(60 * flow / speed * (VEHICLE_LENGTH_KM / LANE_COUNT), 1)
+    speed[flow == 0] = np.nan
+    return {"speed": speed, "occupancy": occupancy.round(3)}
