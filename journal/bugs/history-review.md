@@ -36,8 +36,13 @@ Appendices were limited to the two newest chunks. They are now limited to the fo
 Appendices in any number of chunks would make scattered corrections cheap too. But merging even one decodes the stamps of its whole chunk, and a first start passes over all 1,300 chunks eight times.
 That needs a reader that lays appendices over the values without stamps.
 
-## Open: a slow commit pauses screening
+## A slow commit paused screening
 
 A long screening [pauses while a step runs](blocks-review.md), and that includes the step's wait for its disk or for a majority of replicas. If commits take a whole step period, every pause lasts 0.5 s.
 Beside a thread that slept in `run_in_foreground`, a correction 27 days back at 50 detectors took 47 s instead of 1.3 s (one run, in one process). Such a correction is late, and not lost.
-Leaving the foreground during the commit would end that, but the step would then share the GIL until the next pause. Measure the updates during an import before making that change.
+Leaving the foreground for every commit would make the rest of each step share the GIL. So a screening now resumes only once a commit has lasted 30 ms.
+
+## Two later faults
+
+- `RecordStore.begin_read` repeated a read that a commit had overtaken, but only if that read had succeeded. A reader that saw the old base's marker and the new base's entries reported a corrupt store.
+- On a nearly full disk, each correction logged that the history file was not saved. Only the first failure is logged now, until the blocks are saved again.

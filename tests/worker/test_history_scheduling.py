@@ -8,7 +8,7 @@ from splitcast.history.history import History
 from splitcast.history.site_history import SiteHistory
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.system import foreground
-from splitcast.worker import history_loader
+from splitcast.worker import history_file, history_loader
 from tests.worker.test_history_blocks import DETECTOR_IDS, INTERVAL_S, LINKS, PARTITION, Site
 
 
@@ -67,3 +67,28 @@ def test_old_correction_pauses_for_a_step_and_a_recent_post_does_not(tmp_path, m
             assert measure_pause_s(10, run_on_other_thread) >= foreground.MAX_PAUSE_S
             assert measure_pause_s(11, lambda function: function()) == 0
         site.check_history()
+
+
+def test_screening_resumes_during_a_slow_commit_but_not_a_quick_one(monkeypatch):
+    pauses = []
+    clock = SimpleNamespace(monotonic=lambda: sum(pauses), sleep=pauses.append)
+    monkeypatch.setattr(foreground, "time", clock)
+    with foreground.run_in_foreground(), ThreadPoolExecutor(1) as executor:
+        with foreground.leave_foreground():
+            for _ in range(100):
+                executor.submit(foreground.yield_to_foreground).result()
+            assert foreground.SHORT_WAIT_S <= sum(pauses) < 2 * foreground.SHORT_WAIT_S
+        executor.submit(foreground.yield_to_foreground).result()
+        assert sum(pauses) > foreground.MAX_PAUSE_S
+
+
+def test_full_disk_is_logged_once_until_a_file_is_saved(tmp_path, monkeypatch, caplog):
+    with closing(ReadingStore(tmp_path, INTERVAL_S)) as store:
+        site = Site(store)
+        for expected_count, free_bytes in ((1, 1 << 60), (1, 1 << 60), (1, 0), (2, 1 << 60)):
+            monkeypatch.setattr(history_file, "MIN_FREE_BYTES", free_bytes)
+            for path in site.list_files():
+                path.unlink()
+            site.post_readings([9])
+            site.follow_store()
+            assert caplog.messages.count("history file not saved") == expected_count

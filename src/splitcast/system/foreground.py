@@ -11,8 +11,10 @@ from contextlib import contextmanager
 
 POLL_PERIOD_S = 0.005
 MAX_PAUSE_S = 0.5  # so that the computation also ends if the foreground is never idle
+SHORT_WAIT_S = 0.03  # a usual commit, after which the step goes on
 
 _thread_ids: set[int] = set()  # of the process, like the GIL
+_wait_starts: dict[int, float] = {}  # by thread id; monotonic
 
 
 @contextmanager
@@ -24,8 +26,20 @@ def run_in_foreground() -> Iterator[None]:
         _thread_ids.discard(thread_id)
 
 
+@contextmanager
+def leave_foreground() -> Iterator[None]:
+    """For a wait without the GIL. A computation resumes only if it lasts over SHORT_WAIT_S."""
+    _wait_starts[thread_id := threading.get_ident()] = time.monotonic()
+    try:
+        yield
+    finally:
+        del _wait_starts[thread_id]
+
+
 def yield_to_foreground() -> None:
     """Wait until no thread is in the foreground. A thread that is in it does not wait."""
     deadline = time.monotonic() + MAX_PAUSE_S
-    while _thread_ids and threading.get_ident() not in _thread_ids and time.monotonic() < deadline:
+    while threading.get_ident() not in _thread_ids and (now := time.monotonic()) < deadline:
+        if all(_wait_starts.get(item, now) < now - SHORT_WAIT_S for item in [*_thread_ids]):
+            return
         time.sleep(POLL_PERIOD_S)

@@ -22,6 +22,7 @@ class BlockState:
     pending: list[ReadingBlock] = field(default_factory=list)  # for a copy, oldest write first
     saved_timestamp: int | None = None  # its latest_timestamp at the last save
     save_time: float = -MIN_SAVE_PERIOD_S  # monotonic
+    has_failed_save: bool = False  # the last one
 
     def is_save_due(self, latest: int | None) -> bool:
         if latest is None or latest == self.saved_timestamp:

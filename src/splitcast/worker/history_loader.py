@@ -492,7 +492,11 @@ class HistoryLoader:
                 block, dict(current.items() & (digests or self._digests).items())
             )
         except (OSError, StorageError) as error:
-            logger.warning("history file not saved", extra={"cause": str(error)})
+            if not any(item.has_failed_save for item in self._states.values()):
+                logger.warning("history file not saved", extra={"cause": str(error)})
+            state.has_failed_save = True
+        else:
+            state.has_failed_save = False
 
     def _accept_restored_screening(self) -> None:
         """What a restored screening file has learned replaces what the blocks have."""

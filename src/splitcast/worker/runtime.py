@@ -25,6 +25,7 @@ from splitcast.settings.site_configuration import SiteConfiguration
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.storage.steps.reserve import release_space, reserve_space
 from splitcast.system.clocks import read_instant, read_monotonic
+from splitcast.system.foreground import leave_foreground
 from splitcast.system.priority import CpuWaitClock
 from splitcast.transport.network import PeerNetwork, open_listener
 from splitcast.worker.fencing import create_incarnation
@@ -249,7 +250,8 @@ class SiteRuntime:
         )
         was_failing, is_first = engine.commit_error is not None, not engine.recovery.has_saved_step
         try:
-            self._checkpoints.save(steps)
+            with leave_foreground():
+                self._checkpoints.save(steps)
         except TrainingEndedError:
             engine.abort_steps("another replica is the trainer")
             raise
