@@ -18,7 +18,7 @@ from verification.client import SiteClient
 from verification.clock import get_time
 from verification.harness import replica_scenarios
 from verification.harness.commands import SPLITCAST, run_command
-from verification.harness.deployment import Deployment, select_sites, wait_until
+from verification.harness.deployment import Deployment, request_forecast, select_sites, wait_until
 from verification.harness.disk_scenarios import (
     copy_state,
     get_state_directory,
@@ -32,6 +32,7 @@ from verification.region import Site, list_replicas
 from verification.signals import is_extra_server, list_descendants
 
 PROBLEM_TIMEOUT_S = 120.0
+FOLLOWER_SETTLE_S = 2.0
 
 
 @dataclass(kw_only=True)
@@ -132,6 +133,27 @@ def kill_hub(deployment: NationalDeployment, duration_s: float) -> None:
     deployment.processes.start_sites(sites)
 
 
+def elect_loading_replica(deployment: NationalDeployment, duration_s: float) -> None:
+    """Kill the trainer while the follower with the longest log builds its history files anew.
+
+    That follower is in the state that an upgrade or a power loss leaves.
+    """
+    hub, processes = deployment.roles.hub, deployment.processes
+    trainer = find_replica(hub, "trainer")
+    loading, loaded = (replica for replica in hub.list_replicas() if replica != trainer)
+    processes.kill_sites([loading])
+    shutil.rmtree(get_state_directory(loading) / "history")
+    processes.start_sites([loading])
+    wait_until(lambda: request_forecast(loading)[0] == 200, PROBLEM_TIMEOUT_S)
+    time.sleep(FOLLOWER_SETTLE_S)
+    with replica_scenarios.record_fault(deployment.select_part([hub]), "minority"):
+        with processes.pause_sites([loaded]):
+            time.sleep(FOLLOWER_SETTLE_S)
+            processes.kill_sites([trainer])
+        time.sleep(duration_s)
+    processes.start_sites([trainer])
+
+
 def signal_children(
     select: Callable, signal_number: int, deployment: NationalDeployment, duration_s: float
 ) -> None:
@@ -225,6 +247,7 @@ SCENARIOS = {
     "old-disk-trainer": apply_scenario("old-disk-trainer", select_hub, 5),
     "erase-trainer": apply_scenario("erase-trainer", select_hub, 2),
     "power-loss-trainer": Scenario(partial(cut_hub_power, is_whole=False), 2),
+    "elect-loading": Scenario(elect_loading_replica, 8),
     "kill-trainer-worker": Scenario(partial(signal_children, filterfalse, signal.SIGKILL), 2),
     "kill-trainer-servers": Scenario(partial(signal_children, filter, signal.SIGKILL), 2),
     "kill-hub": Scenario(kill_hub, 2),
