@@ -38,6 +38,12 @@ _FAULTS: dict[Fault, tuple[str, Severity, str, str]] = {
         "cannot write to its disk",
         "free space on that disk, or repair it",
     ),
+    "loading_history": (
+        "replica_catching_up",
+        "warning",
+        "has not loaded all blocks of its history yet",
+        "wait before you stop another replica",
+    ),
     "no_neighbors": (
         "replica_no_neighbors",
         "info",

@@ -313,6 +313,9 @@ class Replica(ForecastSource):
         if (node := self._service.node).leader and node.leader.epoch == epoch:
             node.health.isolation_time = read_monotonic() if is_isolated else inf
 
+    def report_loading(self, is_loading: bool) -> None:
+        self._service.node.health.is_loading = is_loading
+
     def report_start_failure(self) -> None:
         """This process may still hold weights whose file has been deleted."""
         self._service.node.health.start_failure_time = read_monotonic()

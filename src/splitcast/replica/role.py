@@ -61,6 +61,7 @@ class ReplicaRole(RoleListener):
         self._shared_loss: tuple[int, bytes] | None = None  # with the epoch of its commit
         self._loss_lock = threading.Lock()
         self._isolation = 0, False  # as last reported, with the epoch
+        self._is_loading: bool | None = None  # as last reported
         self._encoder = PublicationEncoder()
         self._checkpoint_encoder = CheckpointEncoder()  # `Replica.commit_step` has its decoder
         self._publication_coder = ChangedPartsCoder()
@@ -85,6 +86,7 @@ class ReplicaRole(RoleListener):
     ) -> float | None:
         """Return when the trainer must call again. A follower sleeps, and gets None."""
         self.role_changed.clear()
+        self._report_loading()
         epoch, expiry = self.get_lease()
         if self.epoch and epoch != self.epoch:
             self._stop_training()
@@ -147,6 +149,14 @@ class ReplicaRole(RoleListener):
                 epoch, expiry = TRAINER_LEASE.unpack(data)
                 return (epoch, expiry) if read_monotonic() < expiry else (0, 0.0)
         return 0, 0.0
+
+    def _report_loading(self) -> None:
+        """Only a worker's first history has blocks that are not loaded."""
+        if self._is_loading is not False:
+            is_loading = not all(block.is_loaded for block in self._runtime.loader.history.blocks)
+            if is_loading != self._is_loading:
+                self._is_loading = is_loading
+                self._channel.send_notification(Replica.report_loading, is_loading)
 
     def _can_start_engine(self, configuration: SiteConfiguration) -> bool:
         """Other replicas may have a weights file that this one lacks, or an intact peer key."""

@@ -18,7 +18,13 @@ from splitcast.schema.replication_status import Fault
 MAX_CLOCK_DIFFERENCE_S = 10.0  # between wall clocks that agree
 SLOW_LINK_TIMEOUT_S = 10.0  # for the entries that the successor lacks
 # The faults with which a replica can train. A successor's must have a lower rank than the leader's.
-FAULT_RANKS: dict[Fault | None, int] = {None: 0, "no_neighbors": 1, "slow_disk": 2, "slow_link": 2}
+FAULT_RANKS: dict[Fault | None, int] = {
+    None: 0,
+    "no_neighbors": 1,
+    "slow_disk": 2,
+    "slow_link": 2,
+    "loading_history": 3,  # as the trainer, it would publish null forecasts
+}
 
 
 def find_wrong_clocks(name: str, log: Log, leader: Leader, health: Health, now: float) -> set[str]:

@@ -72,6 +72,7 @@ class Health:
         self.isolated_handover_time = -math.inf  # at which it last handed over for that
         self.start_failure_time = -math.inf  # at which its worker last failed to start an engine
         self.lacks_weights = False  # that the committed settings name
+        self.is_loading = False  # a block of its worker's history is not loaded yet
         self.corruption_time = -math.inf  # at which a store was last known to be corrupt
 
     def observe_worker(self, time: float) -> None:
@@ -108,7 +109,9 @@ class Health:
             return "awaits_snapshot" if self.awaits_snapshot else "store_corrupt"
         if now >= self.get_stall_time() or now - self.apply_time > STARVATION_TIMEOUT_S:
             return "worker_stalled"
-        return None if self.can_start_engine(now) else "worker_stalled"
+        if not self.can_start_engine(now):
+            return "worker_stalled"
+        return "loading_history" if self.is_loading else None
 
     def can_start_engine(self, now: float) -> bool:
         return not (self.lacks_weights or now - self.start_failure_time < self._timeout_s)
