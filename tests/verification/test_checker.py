@@ -8,6 +8,7 @@ from verification import record
 from verification.checker import check_record, format_result
 from verification.record import (
     Fault,
+    FeedPost,
     ReadingWrite,
     Restriction,
     SavedStep,
@@ -41,6 +42,9 @@ class SiteRecord:
         ]
         self.saved_steps = [SavedStep(s, s, [(neighbor, s)], [neighbor]) for s in STEPS]
         self.readings = [("d", step, 1.5) for step in STEPS]
+        self.requests[["origin", "latest_reading"]] = (CREATED_AT, CREATED_AT - 60)
+        self.feed_readings = [("d", CREATED_AT - 60, 7.0, 90.1, None)]
+        self.posts = [FeedPost(site_id, get_time(20), get_time(20), list(self.feed_readings))]
 
 
 def check_changed_record(directory, change_site, faults=()):
@@ -54,8 +58,10 @@ def check_changed_record(directory, change_site, faults=()):
         if site_id == "a":
             change_site(site)
         site.requests.tofile(directory / f"requests-0-{site_index}.bin")
-        record.append_events(directory, [*site.polls, *site.writes])
-        evidence = SiteEvidence(site_id, get_time(200), site.saved_steps, site.readings)
+        record.append_events(directory, [*site.polls, *site.writes, *site.posts])
+        evidence = SiteEvidence(
+            site_id, get_time(200), site.saved_steps, site.readings, 0, site.feed_readings
+        )
         record.write_site_evidence(directory, evidence)
     return check_record(directory)
 
@@ -103,6 +109,10 @@ def change_acknowledged_reading(site):
     site.readings[50] = ("d", 51, 7.0)
 
 
+def lose_speed_of_feed(site):
+    site.feed_readings[0] = ("d", CREATED_AT - 60, 7.0, None, None)
+
+
 @pytest.mark.parametrize(
     ("change_site", "expected"),
     [
@@ -117,6 +127,8 @@ def change_acknowledged_reading(site):
         (serve_unsaved_step, ["P5"]),
         (send_to_non_neighbor, ["P6"]),
         (change_acknowledged_reading, ["P9"]),
+        (lose_speed_of_feed, ["P9"]),
+        (lambda site: site.feed_readings.clear(), ["P9"]),
         (lambda site: site.polls.clear(), ["record"]),
     ],
 )
@@ -163,6 +175,35 @@ def test_old_disk_excuses_only_readings_after_its_snapshot(tmp_path, snapshot_st
     fault = Fault("old", "old_disk", ["a"], get_time(70), get_time(72), get_time(snapshot_step))
     result = check_changed_record(tmp_path, change_acknowledged_reading, [fault])
     assert result["violated_promises"] == expected
+
+
+@pytest.mark.parametrize(("is_pulled", "expected"), [(False, []), (True, ["P9"])])
+def test_old_disk_excuses_no_reading_that_can_be_pulled_again(tmp_path, is_pulled, expected):
+    def lose_feed(site):
+        site.posts[0] = replace(site.posts[0], is_pulled=is_pulled)
+        site.feed_readings.clear()
+
+    fault = Fault("rollback", "old_disk", ["a"], get_time(10), get_time(70), get_time(10))
+    assert check_changed_record(tmp_path, lose_feed, [fault])["violated_promises"] == expected
+
+
+@pytest.mark.parametrize(("index", "is_missed"), [(22, False), (24, True)])
+def test_forecast_may_lack_a_post_for_2_s(tmp_path, index, is_missed):
+    def serve_earlier_reading(site):
+        site.requests["latest_reading"][index] -= 60
+
+    missed = check_changed_record(tmp_path, serve_earlier_reading)["missed_targets"]
+    assert ["latest_reading" in description for description in missed] == [True] * is_missed
+
+
+@pytest.mark.parametrize(("kind", "expected"), [("kill", 5.5), ("service", 10.5)])
+def test_edge_delay_includes_the_sites_that_the_fault_did_not_hit(tmp_path, kind, expected):
+    def omit_neighbor(site):
+        site.requests["neighbor_lags"][42:60] = record.NEIGHBOR_UNUSED
+
+    fault = Fault("loss", kind, ["b"], get_time(40), get_time(50))
+    (report,) = check_changed_record(tmp_path, omit_neighbor, [fault])["faults"]
+    assert report["edge_delay_s"] == expected
 
 
 def test_restore_into_the_same_directory_excuses_no_reading(tmp_path):
