@@ -1,6 +1,6 @@
 import pytest
 
-from splitcast.engine.shedding import RANK_COUNT, UpdateShedder
+from splitcast.engine.shedding import MAX_RESERVE_COUNT, RANK_COUNT, RESERVE_GROWTH, UpdateShedder
 from splitcast.protocol.messages import MAX_STALENESS, MessageKind
 from tests.support.engine import FIRST
 
@@ -11,9 +11,20 @@ def list_kept_batches(kept_count):
     return {step for step in range(RANK_COUNT) if shedder.keeps_batch(step)}
 
 
+@pytest.fixture
+def driver(driver):
+    """A site that has spent its reserve."""
+    driver.engine.shedder.reserve_count = 0
+    return driver
+
+
+def earn_reserve(driver):
+    driver.run_steps(round(MAX_RESERVE_COUNT / RESERVE_GROWTH) + 1)
+
+
 def run_late_step(driver, lateness_s):
     driver.advance_time(driver.engine.get_next_step_time() - driver.now.monotonic + lateness_s)
-    [pending] = driver.engine.run_steps(driver.now)
+    *_, pending = driver.engine.run_steps(driver.now)
     driver.engine.confirm_steps(driver.now)
     kinds = {message.kind for message in driver.take_frames()[FIRST].messages}
     driver.engine.publish_step()
@@ -68,12 +79,36 @@ def test_overrun_site_computes_no_forecast_that_would_expire_unpublished(driver)
     assert modes == ["partial", "local_only", "local_only", "partial"]
 
 
-def test_short_burst_sheds_only_the_steps_that_start_late(driver):
-    for _ in range(3):
-        run_late_step(driver, 0.4)
-    shed_count = driver.engine.checkpoint.shed_count
+@pytest.mark.parametrize("latenesses_s", [[0.4] * 3, [0.4] * 10, [0.3, 0.7, 1.2, 0.4]])
+def test_short_burst_costs_no_update(driver, latenesses_s):
+    earn_reserve(driver)
+    previous = driver.engine.checkpoint
+    for lateness_s in latenesses_s:
+        run_late_step(driver, lateness_s)
     driver.run_steps(RANK_COUNT)
-    assert driver.engine.checkpoint.shed_count == shed_count > 0
+    checkpoint = driver.engine.checkpoint
+    assert checkpoint.update_count - previous.update_count == checkpoint.step - previous.step
+
+
+def test_lasting_overload_spends_the_reserve_and_then_runs_no_missed_slot(driver):
+    earn_reserve(driver)
+    for _ in range(MAX_RESERVE_COUNT):
+        previous, _ = run_late_step(driver, 0.8)
+    for _ in range(RANK_COUNT):
+        checkpoint, _ = run_late_step(driver, 0.8)
+    update_count = checkpoint.update_count - previous.update_count
+    assert update_count + checkpoint.shed_count - previous.shed_count == RANK_COUNT
+    assert update_count <= 2
+
+
+@pytest.mark.parametrize("cause", ["pause", "clock_jump"])
+def test_reserve_runs_no_slot_that_a_pause_or_a_clock_jump_has_skipped(driver, cause):
+    earn_reserve(driver)
+    if cause == "pause":
+        driver.advance_time(2.1)
+    else:
+        driver.deliver_frame(FIRST, region_time=driver.get_region_time() + 1.1)
+    assert len(driver.engine.run_steps(driver.now)) == 1
 
 
 @pytest.mark.parametrize(("duration_s", "is_shed"), [(0.2, False), (0.43, False), (0.49, True)])

@@ -141,14 +141,15 @@ def refill_budget(original, self, manifest, budget, *arguments):
     self.bucket.charge_bytes(-self.bucket.burst)
 
 
-@patch_function(FrameDecoder, "_decode_messages")
+@patch_function(FrameDecoder, "_decode_frame")
 def renew_any_embedding(original, self, *arguments):
     """A renewal is taken for the last embedding that arrived, whatever its id."""
-    held = self._embedding
-    return tuple(
+    held, frame = self._embedding, original(self, *arguments)
+    messages = tuple(
         replace(held, step=item.step) if item.kind is RENEWAL and held else item
-        for item in original(self, *arguments)
+        for item in frame.messages
     )
+    return replace(frame, messages=messages)
 
 
 @patch_function(FrameReceiver, "receive_frame")

@@ -2,7 +2,7 @@
 
 from enum import StrEnum
 from functools import cache
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 from msgspec import Struct
@@ -78,13 +78,16 @@ def pack_arrays(
     arrays: dict[str, NDArray[Any]], previous: dict[str, PackedArray] | None = None
 ) -> dict[str, PackedArray]:
     """An unchanged array keeps its object of `previous`. A view of whole bytes is not read."""
-    packed = {}
+    packed, previous = {}, previous or {}
     for name, array in arrays.items():
-        base: object = array.base
+        earlier, base = previous.get(name), cast(object, array.base)
+        if earlier and earlier.data is base and earlier.shape == array.shape:
+            packed[name] = earlier
+            continue
         if not (isinstance(base, bytes) and len(base) == array.nbytes and array.flags.c_contiguous):
             base = array.tobytes()
         item = PackedArray(_format_dtype(array.dtype), array.shape, base)
-        packed[name] = previous[name] if previous and previous.get(name) == item else item
+        packed[name] = earlier if earlier and earlier == item else item
     return packed
 
 

@@ -11,7 +11,8 @@ The driver passes received frames to `engine.exchange` whenever it likes, and at
 
 Nothing of a step reaches a forecast or a frame before `confirm_steps` (P1, P5). No call waits for a
 neighbor (P8). A site that is late for lack of CPU time saves its steps, but sheds some of their
-updates. One that has waited for its disk runs the missed slots, and saves them together.
+updates. One that has waited for its disk, or is late only briefly, runs the missed slots and saves
+them together.
 """
 
 import math
@@ -56,6 +57,9 @@ SLOW_COMMIT_FRACTION = 0.2
 # Preparing batches is half of a large site's work. It is done between the steps, for this many
 # blocks per call, so that it delays neither a step, nor a forecast, nor the connections.
 PREPARED_BLOCK_COUNT = 2
+SLEW_PERIOD_S = 4.0  # in which the nominal time gains 4 ms
+_MESSAGE_SIZES = tuple(MESSAGE_SIZES[kind] for kind in MessageKind)
+_NO_COUNTS = [0] * len(MessageKind)
 
 
 @dataclass(frozen=True)
@@ -158,6 +162,7 @@ class Engine:
         self._start_time = now.monotonic
         self._is_checkpoint_current = saved_state == SavedState(Provenance.SAVED, checkpoint)
         self._last_slot = checkpoint.step
+        self._slew_time = now.monotonic if options.follows_wall_clock else math.inf
         # Of this slot and the next, as planned one slot earlier: a clock jump makes no step late.
         self._due_time = self._next_due_time = math.inf
         self._has_waited_for_disk = False  # when the next slot came due
@@ -215,7 +220,8 @@ class Engine:
             self._last_slot = self.checkpoint.step  # a slot with only heartbeats can still be run
             self._withhold_unknown_groups(now)
             self._resume_saved_step(now)
-        if self.options.follows_wall_clock and recovery.is_complete:
+        if recovery.is_complete and now.monotonic >= self._slew_time:
+            self._slew_time = now.monotonic + SLEW_PERIOD_S
             self.clock.slew_toward(recovery.get_nominal_time(now), now.monotonic)
         step = first_step = self.clock.get_step(now.monotonic, exchange.phase)
         if step <= self._last_slot:
@@ -224,7 +230,7 @@ class Engine:
             elif self.model.has_waiting_batches:
                 self.model.prepare_batches(self.checkpoint.step, PREPARED_BLOCK_COUNT)
             return []
-        if self._has_waited_for_disk:
+        if step > self._last_slot + 1 and self._runs_missed_slots(step, now):
             first_step = max(self._last_slot + 1, step + 1 - MAX_UNSAVED_STEP_COUNT)
         self._last_slot, self._has_waited_for_disk = step, False
         if not recovery.permits_step(step):
@@ -302,6 +308,15 @@ class Engine:
     def _remove_from_forecast(self, neighbor_id: str, now: Instant) -> None:
         for publisher in {self.publisher, self.serving_publisher}:
             publisher.discard_neighbor(neighbor_id, now)
+
+    def _runs_missed_slots(self, step: int, now: Instant) -> bool:
+        """A site in a burst does, unless it was paused for longer or its clock has jumped."""
+        return self._has_waited_for_disk or (
+            self.shedder.has_reserve()
+            and step - self._last_slot <= MAX_UNSAVED_STEP_COUNT
+            and self.options.sheds_updates
+            and now.monotonic - self._next_due_time > self.clock.step_period_s / 2
+        )
 
     def _get_lateness(self, monotonic: float) -> float:
         """Return the step periods since the step was due, without the blocks' expected delay."""
@@ -389,22 +404,27 @@ class Engine:
         self, previous: Checkpoint, step: int, now: Instant, training: TrainingStep
     ) -> PendingStep:
         is_update, origins = training.loss is not None, self.publisher.replay_origins
-        gradient_counts = dict(previous.gradient_counts)
+        gradient_counts = previous.gradient_counts.copy()
         for neighbor_id, _ in training.gradients_applied:
             gradient_counts[neighbor_id] = gradient_counts.get(neighbor_id, 0) + 1
-        sent_counts = dict(previous.sent_counts)
+        sent_counts = previous.sent_counts.copy()
         messages_sent: list[tuple[str, MessageKind, int]] = []
-        message_sizes = MESSAGE_SIZES.copy()
+        message_sizes = _MESSAGE_SIZES
         frames = self.exchange.outbox.frames if step == self._last_slot else {}
         for neighbor_id, frame in frames.items():
             # Releases before 0.7.0 counted no renewals.
-            counts = [*sent_counts.get(neighbor_id, ()), 0, 0, 0, 0][: len(message_sizes)]
+            counts = (sent_counts.get(neighbor_id, _NO_COUNTS) + _NO_COUNTS)[: len(_NO_COUNTS)]
             sent_counts[neighbor_id] = counts
             for message in frame.messages:
-                counts[message.kind] += 1
-                messages_sent.append((neighbor_id, message.kind, message.step))
-                if message.kind is LIVE:
-                    message_sizes[LIVE] = MESSAGE_HEADER_SIZES[LIVE] + len(message.payload)
+                counts[kind := message.kind] += 1
+                messages_sent.append((neighbor_id, kind, message.step))
+                if kind is LIVE:
+                    live_size = MESSAGE_HEADER_SIZES[LIVE] + len(message.payload)
+                    message_sizes = live_size, *_MESSAGE_SIZES[1:]
+        neighbor_times, peer_records = {}, {}
+        for neighbor_id, neighbor in self.neighbors.items():
+            neighbor_times[neighbor_id] = now.monotonic + neighbor.clock_offset
+            peer_records[neighbor_id] = neighbor.record
         state = previous.model_state
         state = pack_arrays(self.model.get_state(), state) if is_update else state
         checkpoint = Checkpoint(
@@ -419,17 +439,14 @@ class Engine:
             last_gradient_steps=previous.last_gradient_steps | dict(training.gradients_applied),
             gradient_counts=gradient_counts,
             sent_counts=sent_counts,
-            neighbor_times={
-                neighbor_id: now.monotonic + neighbor.clock_offset
-                for neighbor_id, neighbor in self.neighbors.items()
-            },
+            neighbor_times=neighbor_times,
             justified_time=self.recovery.justified_time,
             replay_origins=origins.origins,
             origin_removal_count=origins.removal_count,
             own_origin=origins.own_time,
             has_uncounted_removal=self._has_uncounted_removal,
             manifest_revision=self.manifest.revision,
-            peer_records={name: neighbor.record for name, neighbor in self.neighbors.items()},
+            peer_records=peer_records,
         )
         audit_record = AuditRecord(
             step,
@@ -438,7 +455,7 @@ class Engine:
             now.wall,
             training.gradients_applied,
             messages_sent,
-            tuple(message_sizes.values()),
+            message_sizes,
             checkpoint.shed_count,
             training.trained_blocks,
         )

@@ -14,7 +14,6 @@ from splitcast.engine.outbox import OutboundEdge, Outbox
 from splitcast.engine.publisher import ForecastPublisher
 from splitcast.engine.receiver import FrameReceiver
 from splitcast.engine.recovery import Recovery
-from splitcast.engine.replay_origin import Origin
 from splitcast.engine.stash import Stash, StashEntry
 from splitcast.protocol.budget import FRAME_OVERHEAD, TokenBucket
 from splitcast.protocol.clock import RegionClock, compute_phase
@@ -46,7 +45,6 @@ RESERVED_FRACTION = 0.1
 # step also precedes the expiry of its inputs, which saves it a second pass over its connections.
 LEAF_PHASE_FRACTION = 0.6
 HUB_PHASE_FRACTION = 0.3
-_NO_ORIGIN = Origin(0)
 
 SlotDigests = tuple[tuple[int, ...], tuple[int, ...]]  # of the sent slots, and of the received
 
@@ -103,7 +101,6 @@ class NeighborExchange:
         self.shares_batches = False  # on any edge
         self.on_discard: Callable[[str, Instant], None] = lambda neighbor_id, now: None
         self._clock, self._model_id = clock, checkpoint.model_id
-        self._duplicate_ids: Collection[str] = ()
         self._last_send_time = -math.inf
 
     def configure(
@@ -137,7 +134,8 @@ class NeighborExchange:
             if has_new_digest or sent != edge.terms.slot_digests:
                 outbox.discard_messages(edge)
                 self.stash.discard_neighbor(neighbor_id)
-            edge.index, edge.terms = index, EdgeTerms(self.rates, *revisions, weights_id, sent)
+            edge.set_index(index)
+            edge.terms = EdgeTerms(self.rates, *revisions, weights_id, sent)
         self._update_rates()
 
     def get_edge_digest(self) -> int:
@@ -186,7 +184,7 @@ class NeighborExchange:
         neighbor.previous_clock_offset = neighbor.clock_offset  # it may have restarted
         identity = self.incarnation, self._model_id, self.epoch
         hello = Hello(self.get_edge_digest(), *identity, receiver_record=neighbor.record)
-        frame = self._create_frame(neighbor_id, (), now)
+        frame = self._create_frames({neighbor_id: ()}, now)[neighbor_id]
         return hello, replace(frame, receiver_step=self._get_previous_step(neighbor, now))
 
     def is_newly_elected(self, neighbor_id: str, hello: Hello) -> bool:
@@ -236,23 +234,20 @@ class NeighborExchange:
         has_tokens = self.bucket.get_tokens(now.monotonic) >= FIRST_FRAME_SIZE + FRAME_OVERHEAD
         if received is None or received.serving or not has_tokens:
             return {}
-        return {neighbor_id: self._create_frame(neighbor_id, (), now)}
+        return self._create_frames({neighbor_id: ()}, now)
 
     def take_frames(self, neighbor_ids: Iterable[str], now: Instant) -> dict[str, Frame]:
-        step, frames = self._clock.get_step(now.monotonic, self.phase), {}
+        step, messages = self._clock.get_step(now.monotonic, self.phase), {}
         for neighbor_id in neighbor_ids:
             del self.unsent_costs[neighbor_id]
             received = self.neighbors[neighbor_id].frame
             incarnation = received.incarnation if received else 0
-            messages = self.outbox.take_messages(neighbor_id, step, incarnation)
-            frames[neighbor_id] = self._create_frame(neighbor_id, messages, now)
-        return frames
+            messages[neighbor_id] = self.outbox.take_messages(neighbor_id, step, incarnation)
+        return self._create_frames(messages, now)
 
     def report_duplicates(self, neighbor_ids: Collection[str]) -> None:
-        if neighbor_ids or self._duplicate_ids:
-            self._duplicate_ids = neighbor_ids
-            for neighbor_id, neighbor in self.neighbors.items():
-                neighbor.has_duplicate = neighbor_id in neighbor_ids
+        for neighbor_id, neighbor in self.neighbors.items():
+            neighbor.has_duplicate = neighbor_id in neighbor_ids
 
     def discard_neighbor(self, neighbor_id: str, now: Instant) -> None:
         self.neighbors[neighbor_id].discard_messages()
@@ -267,7 +262,9 @@ class NeighborExchange:
         edges = self.outbox.edges.values()
         for edge, neighbor in zip(edges, self.neighbors.values(), strict=True):
             edge.rates = combine_rates(self.rates, (neighbor.terms or edge.terms).rates)
-        self.shares_batches = any(map(self.outbox.shares_batches, edges))
+            # A replay uses each batch once, so its slow edges skip batches instead.
+            edge.shares_batches = edge.rates.batch_interval > 1 and not self._parameters.replay
+        self.shares_batches = any(edge.shares_batches for edge in edges)
         if any(edge.rates.frame_interval > 1 for edge in edges):
             fraction = HUB_PHASE_FRACTION if self.rates.frame_interval > 1 else LEAF_PHASE_FRACTION
             # It never grows again, so that no neighbor's request can delay a step (P8).
@@ -276,30 +273,38 @@ class NeighborExchange:
     def _get_previous_step(self, neighbor: Neighbor, now: Instant) -> int:
         return int(max(now.monotonic + neighbor.previous_clock_offset, 0.0) / self.step_period_s)
 
-    def _create_frame(self, neighbor_id: str, messages: tuple[Message, ...], now: Instant) -> Frame:
-        neighbor, publisher = self.neighbors[neighbor_id], self.receiver.publisher
-        received, monotonic = neighbor.frame, now.monotonic
+    def _create_frames(
+        self, messages: dict[str, tuple[Message, ...]], now: Instant
+    ) -> dict[str, Frame]:
+        publisher, recovery, monotonic = self.receiver.publisher, self.recovery, now.monotonic
         # Receivers detect replays by the send time, so it must increase at microsecond resolution.
         self._last_send_time = max(monotonic, self._last_send_time + 2e-6)
-        origin = publisher.select_replay_origin() if self._parameters.replay else _NO_ORIGIN
-        # Only a recovering neighbor needs its earlier step, which would change every header.
-        is_serving = received and received.serving and not neighbor.is_clock_ignored
-        return Frame(
-            self.incarnation,
-            self._model_id,
-            monotonic + self._clock.offset,
-            self._last_send_time,
-            now.wall,
-            neighbor.estimate_monotonic(monotonic),
-            messages,
-            self.outbox.edges[neighbor_id].terms,
-            received.incarnation if received else 0,
-            0 if is_serving else self._get_previous_step(neighbor, now),
-            origin.get_distance(neighbor_id),
-            publisher.replay_origins.removal_count,
-            self.recovery.justified_time // DAY_S * DAY_S,
-            self.recovery.has_saved_step,
-            neighbor.has_duplicate,
-            origin.may_be_removed,
-            neighbor.lacks_embedding,
-        )
+        region_time = monotonic + self._clock.offset
+        origin = publisher.select_replay_origin() if self._parameters.replay else None
+        removal_count, frames = publisher.replay_origins.removal_count, {}
+        justified_time = recovery.justified_time // DAY_S * DAY_S
+        for neighbor_id, frame_messages in messages.items():
+            neighbor = self.neighbors[neighbor_id]
+            received = neighbor.frame
+            # Only a recovering neighbor needs its earlier step, which would change every header.
+            is_serving = received and received.serving and not neighbor.is_clock_ignored
+            frames[neighbor_id] = Frame(
+                self.incarnation,
+                self._model_id,
+                region_time,
+                self._last_send_time,
+                now.wall,
+                neighbor.estimate_monotonic(monotonic),
+                frame_messages,
+                self.outbox.edges[neighbor_id].terms,
+                received.incarnation if received else 0,
+                0 if is_serving else self._get_previous_step(neighbor, now),
+                origin.get_distance(neighbor_id) if origin else 0,
+                removal_count,
+                justified_time,
+                recovery.has_saved_step,
+                neighbor.has_duplicate,
+                origin.may_be_removed if origin else False,
+                neighbor.lacks_embedding,
+            )
+        return frames

@@ -51,15 +51,14 @@ class Neighbor:
         if frame.monotonic <= self._send_times.get(frame.incarnation, -math.inf):
             return None
         self._send_times[frame.incarnation] = frame.monotonic
-        if len(self._send_times) > MAX_INCARNATION_COUNT:
-            del self._send_times[next(iter(self._send_times))]
-
         previous = self.frame
         if self.clock_monitor and previous and previous.incarnation == frame.incarnation:
             self.clock_monitor.observe_frame(frame, arrival.monotonic)
         else:
             self.clock_monitor = ClockMonitor(frame, arrival.monotonic)
             self.previous_clock_offset = self.clock_offset
+            if len(self._send_times) > MAX_INCARNATION_COUNT:
+                del self._send_times[next(iter(self._send_times))]
         if previous and previous.model_id != frame.model_id:
             self.discard_messages()
         self.frame = frame
@@ -93,8 +92,12 @@ class Neighbor:
         """Return a lower bound on the neighbor's monotonic clock at the local time `monotonic`."""
         if self.frame is None:
             return 0.0
-        estimate = self.frame.monotonic + (1 - MAX_RATE_ERROR) * max(monotonic - self.arrival, 0.0)
-        return min(max(estimate, -MAX_MONOTONIC_S), MAX_MONOTONIC_S)
+        estimate = self.frame.monotonic
+        if monotonic > self.arrival:
+            estimate += (1 - MAX_RATE_ERROR) * (monotonic - self.arrival)
+        if abs(estimate) < MAX_MONOTONIC_S:
+            return estimate
+        return math.copysign(MAX_MONOTONIC_S, estimate)
 
     def discard_messages(self) -> None:
         self.live_message = None

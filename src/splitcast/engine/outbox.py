@@ -14,6 +14,9 @@ from collections import Counter
 from collections.abc import Callable, Collection
 from operator import attrgetter, itemgetter
 
+from msgspec import Struct
+from msgspec.structs import replace
+
 from splitcast.engine.stash import Stash, StashEntry
 from splitcast.engine.trainer import TrainingStep
 from splitcast.protocol.batch_schedule import (
@@ -42,12 +45,20 @@ from splitcast.protocol.messages import (
     Message,
     compute_embedding_id,
 )
-from splitcast.protocol.rates import EMPTY_FRAME_COST
+from splitcast.protocol.rates import EMPTY_FRAME_COST, RENEWAL_FRAME_COST
 from splitcast.schema.region_parameters import RegionParameters
 
 SATURATION_STEP_COUNT = 60
 MAX_GRADIENT_AGE = MAX_STALENESS - 2  # when it is sent; two steps are left for transit
 _EMBEDDING_SIZE, _GRADIENT_SIZE = BATCH_SIZE * ROW_SIZE, BATCH_SIZE * GRADIENT_ROW_SIZE
+_TRAINING_COST, _GRADIENT_COST = MESSAGE_SIZES[TRAINING], MESSAGE_SIZES[GRADIENT]
+_MAX_AGES = {  # of a message when it is sent
+    LIVE: MAX_STALENESS - 1,
+    RENEWAL: MAX_STALENESS - 1,
+    TRAINING: PIPELINE_DEPTH - 1,
+    GRADIENT: MAX_GRADIENT_AGE,
+}
+_get_frame_step, _get_priority = attrgetter("frame_step"), itemgetter(0, 1)
 
 
 class OutboundEdge:
@@ -56,14 +67,20 @@ class OutboundEdge:
     def __init__(self, neighbor_id: str, offset: int) -> None:
         self.neighbor_id = neighbor_id
         self.offset = offset
-        self.index = 0  # among the site's neighbors
         self.terms = EdgeTerms()  # that this site states
         self.rates = EdgeRates()  # on which both ends agree
+        self.shares_batches = False
         self.live: Message | None = None  # the newest live embedding, without its tag
         self.gradients: list[Message] = []
         self.embedding_step = self.gradient_step = -math.inf  # when each kind was last sent
         self.untrained_step = -math.inf  # the last update that gave this edge no gradient
+        self.set_index(0)
         self.reset_connection()
+
+    def set_index(self, index: int) -> None:
+        """`index` is that among the site's neighbors, which selects its part of a batch's rows."""
+        self.embedding_slice = slice(index * _EMBEDDING_SIZE, (index + 1) * _EMBEDDING_SIZE)
+        self.gradient_slice = slice(index * _GRADIENT_SIZE, (index + 1) * _GRADIENT_SIZE)
 
     def reset_connection(self) -> None:
         self.frame_step = -SET_LENGTH * CYCLE_LENGTH
@@ -72,21 +89,25 @@ class OutboundEdge:
         self.answered_numbers: set[int] = set()  # of the shared batches whose gradient was sent
 
 
-class PlannedFrame:
+class PlannedFrame(Struct):
     """The messages that a step has selected for one edge."""
 
-    __slots__ = ("cost", "edge", "entry", "live", "messages")
+    edge: OutboundEdge
+    messages: list[Message]
+    cost: int  # in wire bytes
+    live: Message | None = None  # that the first message carries or renews
+    entry: StashEntry | None = None  # of its training embedding
 
-    def __init__(self, edge: OutboundEdge, step: int, is_heartbeat: bool = False) -> None:
-        self.edge, self.cost = edge, EMPTY_FRAME_COST
-        self.messages: list[Message] = []
-        self.live = live = edge.live  # that the first message carries or renews
-        self.entry: StashEntry | None = None  # of its training embedding
-        if live and not is_heartbeat:
-            kind, payload = (RENEWAL, b"") if live is edge.sent_live else (LIVE, live.payload)
-            fields = live.origin, live.incarnation, payload, 0, False, live.embedding_id
-            self.messages.append(Message(kind, step, *fields))
-            self.cost += MESSAGE_HEADER_SIZES[kind] + len(payload)
+
+def _plan_frame(edge: OutboundEdge, step: int, is_heartbeat: bool = False) -> PlannedFrame:
+    live = edge.live
+    if live is None or is_heartbeat:
+        return PlannedFrame(edge, [], EMPTY_FRAME_COST)
+    if live is edge.sent_live:
+        renewal = Message(RENEWAL, step, 0, live.incarnation, b"", 0, False, live.embedding_id)
+        return PlannedFrame(edge, [renewal], RENEWAL_FRAME_COST, live)
+    cost = EMPTY_FRAME_COST + MESSAGE_HEADER_SIZES[LIVE] + len(live.payload)
+    return PlannedFrame(edge, [replace(live, step=step)], cost, live)
 
 
 class Outbox:
@@ -102,10 +123,6 @@ class Outbox:
         self.frames: dict[str, PlannedFrame] = {}  # the most urgent first
         self.saturation = 0.0  # moving average of the steps in which a message did not fit
 
-    def shares_batches(self, edge: OutboundEdge) -> bool:
-        """A replay uses each batch once, so its slow edges skip batches instead."""
-        return edge.rates.batch_interval > 1 and not self._parameters.replay
-
     def set_live_embeddings(self, origin: int, payloads: list[bytes]) -> None:
         """An edge keeps the object of an unchanged embedding, which is then only renewed."""
         incarnation = self._stash.incarnation
@@ -115,33 +132,22 @@ class Outbox:
                 edge.live = Message(LIVE, 0, origin, incarnation, payload, embedding_id=key)
 
     def offer_gradients(self, step: int, training: TrainingStep) -> None:
-        number = get_batch_number(self._parameters, step)
-        cycle, position = step // CYCLE_LENGTH % LIVE_CYCLE_COUNT, step % CYCLE_LENGTH
+        rows = training.gradient_rows
         for edge, embedding, has_gradient in zip(
             self.edges.values(), training.embeddings, training.has_gradient, strict=False
         ):
             if not has_gradient:
                 edge.untrained_step = step
-            if not (embedding and has_gradient and 0 <= step - embedding.step <= MAX_LEAD):
-                continue
-            if embedding.is_shared and (
-                number in edge.answered_numbers
-                # A large site trains on an edge in only some cycles, so it cannot await its turn.
-                or (
-                    cycle < (edge.offset - position) % LIVE_CYCLE_COUNT
-                    and step > edge.untrained_step + 2 * SET_LENGTH
-                )
+            elif (
+                embedding
+                and 0 <= (lead := step - embedding.step) <= MAX_LEAD
+                and (not embedding.is_shared or self._is_answer_due(edge, step))
             ):
-                continue
-            start = edge.index * _GRADIENT_SIZE
-            payload, lead = (
-                training.gradient_rows[start : start + _GRADIENT_SIZE],
-                step - embedding.step,
-            )
-            gradient = Message(GRADIENT, step, 0, embedding.incarnation, payload, lead)
-            if edge.gradients:
-                self._expire_gradients(edge, step)
-            edge.gradients.append(gradient)
+                if edge.gradients:
+                    self._expire_gradients(edge, step)
+                payload = rows[edge.gradient_slice]
+                gradient = Message(GRADIENT, step, 0, embedding.incarnation, payload, lead)
+                edge.gradients.append(gradient)
 
     def select_frames(
         self,
@@ -158,23 +164,22 @@ class Outbox:
         if self.frames:
             unsent_count = sum(len(frame.messages) for frame in self.frames.values())
             self._drop_counts["outbound_unsent"] += unsent_count
-        due, extra_frames = [], []
+        due, extra_frames, oldest_step = [], [], step - MAX_GRADIENT_AGE
         for neighbor_id in neighbor_ids:
             edge = self.edges[neighbor_id]
-            interval, gradients = edge.rates.frame_interval, edge.gradients
-            if gradients and step - gradients[0].step > MAX_GRADIENT_AGE:
+            gradients = edge.gradients
+            if gradients and gradients[0].step < oldest_step:
                 self._expire_gradients(edge, step)
-            if (step + edge.offset) // interval > (edge.frame_step + edge.offset) // interval:
+            if (step + edge.offset) % edge.rates.frame_interval < step - edge.frame_step:
                 due.append(edge)
-            elif gradients and step - gradients[0].step == MAX_GRADIENT_AGE:
-                extra_frames.append(PlannedFrame(edge, step))
-        due.sort(key=attrgetter("frame_step"))
+            elif gradients and gradients[0].step == oldest_step:
+                extra_frames.append(_plan_frame(edge, step))
+        due.sort(key=_get_frame_step)
 
         frames, total, is_saturated = {}, 0, False
         for edge in due:
-            frame = PlannedFrame(edge, step, get_rows is None)
-            if total + frame.cost > byte_limits[0]:
-                is_saturated = True
+            frame = _plan_frame(edge, step, get_rows is None)
+            if is_saturated := total + frame.cost > byte_limits[0]:
                 break
             total += frame.cost
             frames[edge.neighbor_id] = frame
@@ -189,28 +194,25 @@ class Outbox:
         edge, messages = frame.edge, []
         edge.frame_step = frame.messages[0].step if frame.messages else step
         for message in frame.messages:
-            kind, age = message.kind, step - message.step
+            kind = message.kind
+            if step - message.step > _MAX_AGES[kind] or (
+                kind is GRADIENT and message.incarnation != incarnation
+            ):
+                self._drop_counts["outbound_expired"] += 1
+                continue
+            messages.append(message)
             if kind is GRADIENT:
-                if age > MAX_GRADIENT_AGE or message.incarnation != incarnation:
-                    continue
                 edge.gradient_step = step
                 if edge.rates.batch_interval > 1:
                     self._add_number(edge.answered_numbers, message.step)
             elif kind is TRAINING:
-                if age >= PIPELINE_DEPTH:
-                    continue
                 assert frame.entry is not None
                 edge.embedding_step = message.step
                 self._stash.await_gradient(neighbor_id, message, frame.entry)
                 if message.is_shared:
                     self._add_number(edge.shared_numbers, frame.entry.step)
-            elif age >= MAX_STALENESS:
-                continue
             else:
                 edge.sent_live = frame.live
-            messages.append(message)
-        if expired_count := len(frame.messages) - len(messages):
-            self._drop_counts["outbound_expired"] += expired_count
         return tuple(messages)
 
     def discard_messages(self, edge: OutboundEdge) -> None:
@@ -220,6 +222,15 @@ class Outbox:
         edge.shared_numbers.clear()
         if frame := self.frames.get(edge.neighbor_id):
             frame.messages.clear()
+
+    def _is_answer_due(self, edge: OutboundEdge, step: int) -> bool:
+        """Return whether the use of a shared batch at `step` gives that batch's one gradient."""
+        cycle, position = divmod(step % SET_LENGTH, CYCLE_LENGTH)
+        return (
+            cycle >= (edge.offset - position) % LIVE_CYCLE_COUNT
+            # A large site trains on an edge in only some cycles, so it cannot await its turn.
+            or step <= edge.untrained_step + 2 * SET_LENGTH
+        ) and get_batch_number(self._parameters, step) not in edge.answered_numbers
 
     def _add_number(self, numbers: set[int], batch_step: int) -> None:
         numbers.add(get_batch_number(self._parameters, batch_step))
@@ -246,41 +257,40 @@ class Outbox:
         """
         next_entry = self._stash.entries.get(step + PIPELINE_DEPTH)
         # Whether it is beyond the edge's rate, since when it has waited, its frame and its batch.
-        offers: list[tuple[bool, float, PlannedFrame, StashEntry | None]] = [
-            (False, frame.edge.gradient_step, frame, None) for frame in extra_frames
-        ]
+        offers: list[tuple[bool, float, PlannedFrame, StashEntry | None]] = []
+        for frame in extra_frames:
+            offers.append((False, frame.edge.gradient_step, frame, None))
         for frame in self.frames.values():
             edge = frame.edge
             if edge.gradients:
                 offers.append((False, edge.gradient_step, frame, None))
             early_steps = edge.embedding_step + edge.rates.batch_interval - step
-            if self.shares_batches(edge):
+            if edge.shares_batches:
                 is_extra = early_steps > edge.rates.frame_interval
                 if entry := self._find_shared_entry(edge, step, is_extra):
                     offers.append((is_extra, edge.embedding_step, frame, entry))
             elif next_entry and early_steps <= 0:
                 offers.append((False, edge.embedding_step, frame, next_entry))
-        offers.sort(key=itemgetter(0, 1))
+        offers.sort(key=_get_priority)
+        frames, incarnation = self.frames, self._stash.incarnation
         for is_extra, _, frame, entry in offers:
             edge = frame.edge
-            cost = (
-                MESSAGE_SIZES[TRAINING] if entry else MESSAGE_SIZES[GRADIENT] * len(edge.gradients)
-            )
-            total += cost if edge.neighbor_id in self.frames else cost + frame.cost
+            cost = _TRAINING_COST if entry else _GRADIENT_COST * len(edge.gradients)
+            total += cost if edge.neighbor_id in frames else cost + frame.cost
             if total > byte_limits[1 + is_extra]:
                 return not is_extra
-            self.frames[edge.neighbor_id] = frame
             frame.cost += cost
             if entry is None:
+                frames[edge.neighbor_id] = frame
                 frame.messages += edge.gradients
-                edge.gradients.clear()
+                edge.gradients = []
                 continue
-            start, is_shared = edge.index * _EMBEDDING_SIZE, self.shares_batches(edge)
-            payload = get_rows(entry)[start : start + _EMBEDDING_SIZE]
-            lead = _get_later_use(entry.step, step) - step
-            fields = entry.origin, self._stash.incarnation, payload, lead, is_shared
-            frame.messages.append(Message(TRAINING, step, *fields))
-            frame.entry = entry
+            frame.entry, is_shared = entry, edge.shares_batches
+            lead = _get_later_use(entry.step, step) - step if is_shared else PIPELINE_DEPTH
+            payload = get_rows(entry)[edge.embedding_slice]
+            frame.messages.append(
+                Message(TRAINING, step, entry.origin, incarnation, payload, lead, is_shared)
+            )
         return False
 
     def _find_shared_entry(

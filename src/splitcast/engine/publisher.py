@@ -7,7 +7,7 @@ steps go on.
 
 import math
 from collections.abc import Iterable
-from itertools import compress
+from itertools import compress, filterfalse
 
 import numpy as np
 from msgspec import Struct
@@ -174,14 +174,14 @@ class ForecastPublisher:
         period_s, offset = self._clock.step_period_s, self._clock.offset
         oldest, newest = origin - self._max_origin_lag_s, origin + self._parameters.interval_s
         lifetime = MAX_STALENESS + 1 - EXPIRY_MARGIN
-        return [
-            min((item.step + lifetime) * period_s, item.expiry_time + offset)
-            if item
-            and -MAX_STALENESS <= step - item.step <= MAX_STALENESS
-            and oldest <= item.origin <= newest
-            else -math.inf
-            for item in messages
-        ]
+        times, oldest_step, newest_step = [], step - MAX_STALENESS, step + MAX_STALENESS
+        for item in messages:
+            if item and oldest_step <= item.step <= newest_step and oldest <= item.origin <= newest:
+                own_time, sender_time = (item.step + lifetime) * period_s, item.expiry_time + offset
+                times.append(own_time if own_time < sender_time else sender_time)
+            else:
+                times.append(-math.inf)
+        return times
 
     def prepare_publication(
         self, step: int, forecaster: Forecaster, live_messages: list[Message | None], now: Instant
@@ -267,18 +267,16 @@ class ForecastPublisher:
 
         messages, region_time = snapshot.live_messages, self._clock.get_time(now.monotonic)
         expiry_times = self.list_expiry_times(messages, snapshot.step, origin)
-        if min(expiry_times, default=math.inf) <= region_time:
-            messages = [
-                message if time > region_time and not self.is_strict else None
-                for message, time in zip(messages, expiry_times, strict=True)
-            ]
-            expiry_times = list(compress(expiry_times, messages))
-        neighbor_steps = {
-            name: message.step
-            for name, message in zip(self._site.neighbors, messages, strict=True)
-            if message
-        }
-        payloads = [message.payload if message else None for message in messages]
+        if self.is_strict and min(expiry_times, default=math.inf) <= region_time:
+            region_time = math.inf  # so that all inputs are omitted
+        neighbor_steps = {}
+        payloads: list[bytes | None] = []
+        for name, message, time in zip(self._site.neighbors, messages, expiry_times, strict=True):
+            if message and time > region_time:
+                neighbor_steps[name] = message.step
+                payloads.append(message.payload)
+            else:
+                payloads.append(None)
         inputs = ModelInputs(snapshot.forecaster, encoding, payloads)
         prediction = self._predict(inputs)
         forecast = self._create_forecast(
@@ -289,7 +287,7 @@ class ForecastPublisher:
             encoding.typical,
             prediction,
         )
-        expiry_region_time = min(expiry_times, default=math.inf)
+        expiry_region_time = min(compress(expiry_times, payloads), default=math.inf)
         return PreparedForecast(
             snapshot, inputs, prediction, forecast, history_version, expiry_region_time
         )
@@ -303,7 +301,7 @@ class ForecastPublisher:
         typical: NDArray[np.float32] | None,
         prediction: Prediction,
     ) -> Forecast:
-        missing = tuple([name for name in self._site.neighbors if name not in neighbor_steps])
+        missing = tuple(filterfalse(neighbor_steps.__contains__, self._site.neighbors))
         mode: Mode = "local_only" if not neighbor_steps else "partial" if missing else "joint"
         return Forecast(
             site_id=self._site_id,

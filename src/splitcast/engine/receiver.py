@@ -69,28 +69,36 @@ class FrameReceiver:
         neighbor.has_wall_clock_skew = abs(neighbor.wall_clock_skew_s) > self._max_skew_s
         is_compatible = not (neighbor.has_other_layout or neighbor.has_wall_clock_skew)
         clock_step = self._clock.get_step(arrival.monotonic)
-        sender_step = int(frame.region_time / self._clock.step_period_s)
-        max_lead = 1 if neighbor.is_clock_ignored else MAX_STALENESS
-        newest_step = min(sender_step + 1, clock_step + max_lead)
+        newest_step = clock_step + (1 if neighbor.is_clock_ignored else MAX_STALENESS)
+        sender_step, saved_step = frame.region_time / self._clock.step_period_s, 0
         for message in frame.messages:
-            kind = message.kind
+            kind, step = message.kind, message.step
             row_size = GRADIENT_ROW_SIZE if kind is GRADIENT else ROW_SIZE
             if kind is RENEWAL:  # the decoder has replaced every renewal that it could
                 neighbor.lacks_embedding, neighbor.live_message = True, None
                 self._drop_counts["renewal_unknown"] += 1
             elif message.origin > MAX_ORIGIN or not has_valid_scales(message.payload, row_size):
                 self._drop_counts["invalid_values"] += 1
-            elif message.step > newest_step:
+            elif step > newest_step or step - 1 > sender_step:
                 self._drop_counts["future_step"] += 1
             else:
-                if is_compatible and kind is GRADIENT:
+                if step > saved_step:
+                    saved_step = step
+                if not is_compatible:
+                    continue
+                if kind is GRADIENT:
                     self._stash.accept_gradient(neighbor_id, message)
-                elif is_compatible:
-                    self._buffer_embedding(neighbor_id, frame, message, clock_step, arrival)
-                if message.step > neighbor.record.saved_step:
-                    neighbor.record = PeerRecord(
-                        neighbor.epoch, frame.incarnation, message.step, int(frame.wall)
-                    )
+                    continue
+                if neighbor.slot_mask:
+                    payload = mask_slots(message.payload, neighbor.slot_mask)
+                    message = replace(message, payload=payload)
+                if kind is LIVE:
+                    self._keep_live_embedding(neighbor_id, frame, message, arrival)
+                else:
+                    self._keep_training_embedding(neighbor, message, clock_step)
+        if saved_step > neighbor.record.saved_step:
+            wall = int(frame.wall)
+            neighbor.record = PeerRecord(neighbor.epoch, frame.incarnation, saved_step, wall)
         return True
 
     def _follow_clock(
@@ -142,17 +150,6 @@ class FrameReceiver:
         justified_time = max(self._get_region_age(frame, arrival), frame.justified_time)
         return max(justified_time + MAX_JUMP_S, own_time + MAX_UNCONFIRMED_JUMP_S)
 
-    def _compute_expiry_time(self, frame: Frame, step: int, arrival: float) -> float:
-        """Return the monotonic time before which `step` cannot be stale by the sender's clock (P4).
-
-        The echo of this site's own clock bounds the send time, whatever the frame's delay was.
-        """
-        if frame.receiver_incarnation != self._stash.incarnation:
-            return -math.inf
-        expiry_step = step + MAX_STALENESS + 1 - RESPONSE_MARGIN
-        lifetime_s = expiry_step * self._clock.step_period_s - frame.region_time
-        return min(frame.receiver_monotonic, arrival) + lifetime_s
-
     def _is_corroborated(self, sender: Neighbor) -> bool:
         """Return whether another neighbor's newest frame states the region time of `sender`."""
         assert sender.frame is not None
@@ -188,23 +185,32 @@ class FrameReceiver:
         self._recovery.adopt_step(frame.receiver_step, monotonic)
         return frame.receiver_incarnation == self._stash.incarnation
 
-    def _buffer_embedding(
-        self, neighbor_id: str, frame: Frame, message: Message, clock_step: int, arrival: Instant
+    def _keep_live_embedding(
+        self, neighbor_id: str, frame: Frame, message: Message, arrival: Instant
     ) -> None:
-        neighbor = self._neighbors[neighbor_id]
-        if neighbor.slot_mask:
-            message = replace(message, payload=mask_slots(message.payload, neighbor.slot_mask))
-        if message.kind is LIVE:
-            expiry_time = self._compute_expiry_time(frame, message.step, arrival.monotonic)
-            neighbor.live_message = replace(message, expiry_time=expiry_time)
-            neighbor.lacks_embedding = False
-            if self._parameters.replay:
-                self.publisher.observe_origin(message.origin, arrival.wall, neighbor_id, frame)
-            return
+        """Keep it with the monotonic time before which it cannot be stale by the sender's clock.
+
+        The echo of this site's own clock bounds the send time, whatever the frame's delay was (P4).
+        """
+        neighbor, expiry_time = self._neighbors[neighbor_id], -math.inf
+        if frame.receiver_incarnation == self._stash.incarnation:
+            echo = frame.receiver_monotonic
+            expiry_step = message.step + MAX_STALENESS + 1 - RESPONSE_MARGIN
+            lifetime_s = expiry_step * self._clock.step_period_s - frame.region_time
+            expiry_time = lifetime_s + (echo if echo < arrival.monotonic else arrival.monotonic)
+        neighbor.live_message = replace(message, expiry_time=expiry_time)
+        neighbor.lacks_embedding = False
+        if self._parameters.replay:
+            self.publisher.observe_origin(message.origin, arrival.wall, neighbor_id, frame)
+
+    def _keep_training_embedding(
+        self, neighbor: Neighbor, message: Message, clock_step: int
+    ) -> None:
         key, oldest_key = message.step + message.lead, clock_step - 1
         messages = neighbor.training_messages
         if message.is_shared:
-            key, number = (get_batch_number(self._parameters, x) for x in (key, oldest_key))
+            key = get_batch_number(self._parameters, key)
+            number = get_batch_number(self._parameters, oldest_key)
             messages, oldest_key = neighbor.shared_messages, number - number % CYCLE_LENGTH
         if key not in messages or messages[key].step < message.step:
             messages[key] = message

@@ -24,10 +24,10 @@ PROMPT_STEP_WEIGHT = 1 / 3
 # forecast that has expired.
 EXPIRY_LATENESS = 0.7
 MAX_COUNT_CHANGE = 1.5  # per step, so that an idle site keeps every batch again after 10 steps
-# A site that has been on time for long outlasts a burst, such as the posts at the start of an
-# interval, on a reserve above RANK_COUNT. Then only its late starts shed.
-MAX_RESERVE_COUNT = 6 * MAX_COUNT_CHANGE
-RESERVE_GROWTH = 0.1  # per step
+# Steps that are on time earn a reserve, on which the site sheds nothing in this many late slots. So
+# it outlasts a burst, such as an interval's posts, which shedding would hardly shorten.
+MAX_RESERVE_COUNT = 12
+RESERVE_GROWTH = 0.2  # per step
 
 
 def get_batch_rank(batch_step: int) -> int:
@@ -39,36 +39,48 @@ class UpdateShedder:
     """Adapts the count of kept batches to how late the recent steps started and were saved."""
 
     def __init__(self) -> None:
-        self.kept_count = RANK_COUNT + MAX_RESERVE_COUNT  # of every RANK_COUNT batches
+        self.kept_count: float = RANK_COUNT  # of every RANK_COUNT batches
+        self.reserve_count = 0.0
         self.is_forecast_late = False
         self._step_limit = RANK_COUNT  # on `kept_count`, in the current step
         self._start_lateness = 0.0
         self._latenesses = deque([0.0] * BATCH_STRIDE, maxlen=BATCH_STRIDE)
 
+    def has_reserve(self) -> bool:
+        return self.reserve_count >= 1
+
     def is_shedding(self) -> bool:
-        return min(self.kept_count, self._step_limit) < RANK_COUNT
+        return self.kept_count < RANK_COUNT or self._step_limit < RANK_COUNT
 
     def keeps_batch(self, batch_step: int) -> bool:
-        return get_batch_rank(batch_step) < min(round(self.kept_count), self._step_limit)
+        return not self.is_shedding() or (
+            get_batch_rank(batch_step) < min(round(self.kept_count), self._step_limit)
+        )
 
     def record_start(self, lateness: float) -> None:
         """The lateness of the previous step tells a backlog from a pause of the process."""
         self._start_lateness, previous = lateness, self._latenesses[-1]
-        self.is_forecast_late = min(lateness, previous / 2) > EXPIRY_LATENESS
-        if min(lateness, previous) > TARGET_LATENESS:
-            self._step_limit = 1
+        self.is_forecast_late = lateness > EXPIRY_LATENESS and previous > 2 * EXPIRY_LATENESS
+        if lateness <= TARGET_LATENESS / 2 or self.has_reserve():
+            self._step_limit = RANK_COUNT
         else:
-            self._step_limit = BASE_COUNT if lateness > TARGET_LATENESS / 2 else RANK_COUNT
+            self._step_limit = 1 if min(lateness, previous) > TARGET_LATENESS else BASE_COUNT
 
     def record_save(self, lateness: float) -> None:
-        """Colocated sites train in the same slots, so the latest step of a stride counts."""
         waiting_lateness = min(lateness, MAX_SAVE_TO_START_RATIO * self._start_lateness)
-        self._latenesses.append(max(waiting_lateness, PROMPT_STEP_WEIGHT * lateness))
+        self._latenesses.append(lateness := max(waiting_lateness, PROMPT_STEP_WEIGHT * lateness))
+        if lateness <= TARGET_LATENESS and not self.is_shedding():
+            self.reserve_count = min(self.reserve_count + RESERVE_GROWTH, MAX_RESERVE_COUNT)
+        elif self.has_reserve():
+            self.reserve_count = max(self.reserve_count - max(self._start_lateness, 1), 0)
+        else:
+            self._adapt_kept_count()
+
+    def _adapt_kept_count(self) -> None:
+        """Colocated sites train in the same slots, so the latest step of a stride counts."""
         error = max(1 - max(self._latenesses) / TARGET_LATENESS, -1)
         is_always_late = min(self._latenesses) > TARGET_LATENESS
         min_count = 1 if is_always_late else min(self.kept_count, BASE_COUNT)
-        count = self.kept_count + MAX_COUNT_CHANGE * error
-        max_count = min(
-            max(self.kept_count + RESERVE_GROWTH, RANK_COUNT), RANK_COUNT + MAX_RESERVE_COUNT
+        self.kept_count = min(
+            max(self.kept_count + MAX_COUNT_CHANGE * error, min_count), RANK_COUNT
         )
-        self.kept_count = min(max(count, min_count), max_count)

@@ -24,6 +24,7 @@ MAX_START_TIME_S = 100 * 365 * 86400.0  # the highest region time that a wall cl
 MAX_UNCONFIRMED_JUMP_S = 60.0
 MAX_UNCONFIRMED_RECORD_S = 365 * 86400.0  # the lead that is remembered of a single frame
 MAX_RATE_ERROR = 0.01
+MAX_JUMP_RATE = 0.1  # seconds of jumps per second, which a clock may sustain
 RATE_WINDOW_S = 15.0
 # The running maximum of the skew decays at this rate, so that slow drift does not accumulate in it.
 SKEW_DECAY_RATE = 0.001
@@ -50,7 +51,8 @@ class RegionClock:
         return (step + phase) * self.step_period_s - self.offset + ROUNDING_S
 
     def advance_to(self, region_time: float, monotonic: float) -> None:
-        self.offset = max(self.offset, region_time - monotonic)
+        if region_time - monotonic > self.offset:
+            self.offset = region_time - monotonic
 
     def slew_toward(self, region_time: float, monotonic: float) -> None:
         """Advance at a bounded rate, so that a step of the wall clock causes no jump."""
@@ -81,17 +83,17 @@ class _GainLimit:
         self._leak_rate = leak_rate
         self._limit_s = limit_s
         self._max_gain_s = limit_s / frame_count
-        self._level_s = 0.0
+        self.level_s = 0.0
 
     def add_gain(self, gain_s: float, elapsed_s: float) -> bool:
         """Return whether the limit is exceeded. It clears RATE_WINDOW_S after the last gain."""
         gain_s -= self._leak_rate * elapsed_s
-        if gain_s <= -self._level_s:
-            self._level_s = 0.0
+        if gain_s <= -self.level_s:
+            self.level_s = 0.0
             return False
-        level_s = self._level_s + min(gain_s, self._max_gain_s)
-        self._level_s = min(level_s, self._limit_s + self._leak_rate * RATE_WINDOW_S)
-        return self._level_s > self._limit_s
+        level_s = self.level_s + min(gain_s, self._max_gain_s)
+        self.level_s = min(level_s, self._limit_s + self._leak_rate * RATE_WINDOW_S)
+        return self.level_s > self._limit_s
 
 
 class ClockMonitor:
@@ -105,18 +107,23 @@ class ClockMonitor:
         self._max_skew = frame.monotonic - arrival
         self._offset = frame.region_time - frame.monotonic
         self._rate_limit = _GainLimit(MAX_RATE_ERROR, MAX_RATE_ERROR * RATE_WINDOW_S, frame_count=4)
-        self._jump_limit = _GainLimit(leak_rate=0.1, limit_s=5.0, frame_count=10)
+        self._jump_limit = _GainLimit(MAX_JUMP_RATE, limit_s=5.0, frame_count=10)
 
     def observe_frame(self, frame: Frame, arrival: float) -> None:
+        """A bucket that is empty, and leaks more than it gains, stays as it is."""
         elapsed_s = arrival - self._arrival if arrival > self._arrival else 0.0
         self._arrival += elapsed_s
         # Network delay only lowers the skew, so its running maximum measures the rate.
-        max_skew = max(self._max_skew - SKEW_DECAY_RATE * elapsed_s, frame.monotonic - arrival)
-        self.is_fast = self._rate_limit.add_gain(max_skew - self._max_skew, elapsed_s)
-        self._max_skew = max_skew
+        gain_s = frame.monotonic - arrival - self._max_skew
+        if gain_s < -SKEW_DECAY_RATE * elapsed_s:
+            gain_s = -SKEW_DECAY_RATE * elapsed_s
+        self._max_skew += gain_s
+        if self._rate_limit.level_s or gain_s > MAX_RATE_ERROR * elapsed_s:
+            self.is_fast = self._rate_limit.add_gain(gain_s, elapsed_s)
 
         offset = frame.region_time - frame.monotonic
         jump_s = abs(offset - self._offset)
         self._offset = offset
-        self.is_erratic = self._jump_limit.add_gain(jump_s, elapsed_s)
+        if self._jump_limit.level_s or jump_s > MAX_JUMP_RATE * elapsed_s:
+            self.is_erratic = self._jump_limit.add_gain(jump_s, elapsed_s)
         self.is_confirmed = jump_s <= MAX_UNCONFIRMED_JUMP_S

@@ -17,7 +17,9 @@ the format of its `min_version`. Later ones have the highest version that both e
 """
 
 import struct
+from collections.abc import Iterable
 from operator import attrgetter
+from typing import Any
 
 from msgspec.structs import astuple, replace
 
@@ -51,6 +53,7 @@ LIVE, GRADIENT, TRAINING, RENEWAL = MessageKind
 # release may append fields to the Hello, which this one skips.
 _HELLO = struct.Struct("<BBBBI16sQQQQQQQQq")
 _PREFIX_SIZE = 2  # the version and the flags
+_PREFIXES = [bytes([WIRE_VERSION, flags]) for flags in range(256)]
 _SHORT_HEADER = struct.Struct("<Iiih")  # monotonic, region time and echo in us; wall time in ms
 _LONG_HEADER = struct.Struct("<qqqqQQBHHB")
 _TERMS = struct.Struct("<BHIIQ")  # then a 32-bit digest per slot of the sender's Hello
@@ -113,6 +116,15 @@ def decode_hello(data: bytes) -> tuple[Hello | None, bytes]:
     return Hello(*identity, release, slot_count, features, lowest, highest), data[size:]
 
 
+def _resize_messages(
+    messages: Iterable[Message], source_count: int, target_count: int
+) -> tuple[Message, ...]:
+    return tuple(
+        replace(item, payload=_resize_rows(item.payload, item.kind, source_count, target_count))
+        for item in messages
+    )
+
+
 def _resize_rows(payload: bytes, kind: MessageKind, source_count: int, target_count: int) -> bytes:
     """Cut or pad each row from `source_count` slots to `target_count`. Zeros are an empty slot."""
     slot_size = GRADIENT_SLOT_SIZE if kind is GRADIENT else SLOT_SIZE
@@ -136,16 +148,16 @@ class FrameEncoder:
 
     def __init__(self, step_period_s: float) -> None:
         self._step_period_us = round(step_period_s * 1e6)
-        self._slot_count, self._max_live_size = SLOT_COUNT, LIVE_ROW_COUNT * ROW_SIZE
+        self._slot_count, self._max_live_row_count = SLOT_COUNT, LIVE_ROW_COUNT
         self._terms: EdgeTerms | None = None
         self._state: tuple[object, ...] = ()
-        self._base_times = 0, 0, 0, 0  # the monotonic time, and the others relative to it
+        self._base_times = 0, 0, 0, 0  # monotonic, region time, echo and wall time, in us
 
     def accept_hello(self, hello: Hello) -> None:
         """Send only the slots and the optional fields that the neighbor's `hello` offers."""
         self._slot_count = min(hello.slot_count, SLOT_COUNT)
         if not hello.features & Feature.SPEED_ROW:
-            self._max_live_size = ROW_SIZE
+            self._max_live_row_count = 1
 
     def encode_frame(self, frame: Frame) -> bytes:
         """A message whose tag is over 127 steps from the frame's time is omitted."""
@@ -154,51 +166,56 @@ class FrameEncoder:
         echo, wall = int(frame.receiver_monotonic * 1e6), int(frame.wall * 1e6)
         flags, header, state = 0, b"", _get_state(frame)
         if state == self._state:
-            base, region_offset, echo_offset, wall_offset = self._base_times
+            base, region_base, echo_base, wall_base = self._base_times
+            elapsed = monotonic - base
             try:  # noqa: SIM105, because `suppress` would double the cost of a header
                 header = _SHORT_HEADER.pack(
-                    monotonic - base,
-                    region_time - monotonic - region_offset,
-                    echo - monotonic - echo_offset,
-                    (wall - monotonic - wall_offset) // 1000,
+                    elapsed,
+                    region_time - region_base - elapsed,
+                    echo - echo_base - elapsed,
+                    (wall - wall_base - elapsed) // 1000,
                 )
             except struct.error:
                 pass
         if not header:
             flags, self._state = _LONG_HEADER_FLAG, state
-            offsets = region_time - monotonic, echo - monotonic, wall - monotonic
-            self._base_times = monotonic, *offsets
-            header = _encode_long_header(frame, (monotonic, region_time, echo, wall))
-        if (terms := frame.terms) is not self._terms and terms != self._terms:
-            flags |= _TERMS_FLAG
-            header += _TERMS.pack(*astuple(terms.rates), *astuple(terms)[1:-1])
-            header += struct.pack(f"<{SLOT_COUNT}I", *terms.slot_digests)
-        self._terms = terms
+            self._base_times = monotonic, region_time, echo, wall
+            header = _encode_long_header(frame, self._base_times)
+        if frame.terms is not self._terms:
+            if frame.terms != self._terms:
+                flags |= _TERMS_FLAG
+                header += _encode_terms(frame.terms)
+            self._terms = frame.terms
 
         clock_step, live, training, gradients = region_time // self._step_period_us, b"", b"", b""
-        for message in frame.messages:
-            age, kind, payload = clock_step - message.step, message.kind, message.payload
+        messages = frame.messages
+        if self._slot_count < SLOT_COUNT:
+            messages = _resize_messages(messages, SLOT_COUNT, self._slot_count)
+        for message in messages:
+            age, kind = clock_step - message.step, message.kind
             if not -128 <= age < 128:
                 continue
             if kind is RENEWAL:
                 flags |= _RENEWAL_FLAG
                 live = _RENEWAL.pack(age, message.embedding_id)
-                continue
-            if kind is LIVE:
-                payload = payload[: self._max_live_size]
-                flags |= _LIVE_FLAG | _SPEED_FLAG * (len(payload) > ROW_SIZE)
-            if self._slot_count < SLOT_COUNT:
-                payload = _resize_rows(payload, kind, SLOT_COUNT, self._slot_count)
-            if kind is GRADIENT:
+            elif kind is GRADIENT:
                 flags += _GRADIENT_UNIT
-                gradients += _GRADIENT.pack(age, message.lead) + payload
+                gradients += _GRADIENT.pack(age, message.lead) + message.payload
             elif kind is TRAINING:
                 flags |= _TRAINING_FLAG
-                fields = age, message.lead, message.is_shared, message.origin
-                training = _TRAINING.pack(*fields) + payload
+                training = _TRAINING.pack(age, message.lead, message.is_shared, message.origin)
+                training += message.payload
             else:
+                row_size = _get_row_size(LIVE, self._slot_count)
+                payload = message.payload[: self._max_live_row_count * row_size]
+                flags |= _LIVE_FLAG | _SPEED_FLAG * (len(payload) > row_size)
                 live = _LIVE.pack(age, message.embedding_id, message.origin) + payload
-        return b"%c%c%b%b%b%b" % (WIRE_VERSION, flags, header, live, training, gradients)
+        return _PREFIXES[flags] + header + live + training + gradients
+
+
+def _encode_terms(terms: EdgeTerms) -> bytes:
+    fields = _TERMS.pack(*astuple(terms.rates), *astuple(terms)[1:-1])
+    return fields + struct.pack(f"<{SLOT_COUNT}I", *terms.slot_digests)
 
 
 def _encode_long_header(frame: Frame, times: tuple[int, int, int, int]) -> bytes:
@@ -228,13 +245,13 @@ class FrameDecoder:
         self._incarnation, self._model_id = hello.incarnation, hello.model_id
         self._slot_count = min(hello.slot_count, SLOT_COUNT)
         self._digests = struct.Struct(f"<{hello.slot_count}I")
-        self._row_size = _get_row_size(LIVE, self._slot_count)
-        self._gradient_size = BATCH_SIZE * _get_row_size(GRADIENT, self._slot_count)
-        self._frame_sizes: dict[int, int] = {}  # by flags
+        gradient_size = BATCH_SIZE * _get_row_size(GRADIENT, self._slot_count)
+        self._gradient = struct.Struct(f"{_GRADIENT.format}{gradient_size}s")
+        self._layouts: dict[int, struct.Struct] = {}  # by flags
         self._buffer = b""
         self._terms = EdgeTerms()
         self._state: tuple[int, int, int, int, float, bool, bool, bool, bool] | None = None
-        self._base_times = 0, 0, 0, 0
+        self._base_times = 0, 0, 0, 0  # monotonic, region time, echo and wall time, in us
         self._embedding: Message | None = None
 
     def decode_frames(self, data: bytes) -> list[Frame]:
@@ -244,118 +261,99 @@ class FrameDecoder:
             if data[offset] != WIRE_VERSION:
                 raise ProtocolError(f"frame version is {data[offset]}, expected {WIRE_VERSION}")
             flags = data[offset + 1]
-            end = offset + (self._frame_sizes.get(flags) or self._compute_frame_size(flags))
-            if end > len(data):
+            layout = self._layouts.get(flags) or self._compile_layout(flags)
+            if offset + layout.size > len(data):
                 break
-            frames.append(self._decode_frame(data, offset + _PREFIX_SIZE, flags))
-            offset = end
+            frames.append(self._decode_frame(layout.unpack_from(data, offset)))
+            offset += layout.size
         self._buffer = data[offset:]
         return frames
 
-    def _compute_frame_size(self, flags: int) -> int:
-        live_sizes = {
-            0: 0,
-            _RENEWAL_FLAG: _RENEWAL.size,
-            _LIVE_FLAG: _LIVE.size + self._row_size,
-            _LIVE_FLAG | _SPEED_FLAG: _LIVE.size + LIVE_ROW_COUNT * self._row_size,
+    def _compile_layout(self, flags: int) -> struct.Struct:
+        """Every layout has the fields that `_decode_frame` names. An absent one is empty bytes."""
+        row_size, absent = _get_row_size(LIVE, self._slot_count), "0s"
+        live_formats = {
+            0: 4 * absent,
+            _RENEWAL_FLAG: _RENEWAL.format + 2 * absent,
+            _LIVE_FLAG: f"{_LIVE.format}{row_size}s",
+            _LIVE_FLAG | _SPEED_FLAG: f"{_LIVE.format}{LIVE_ROW_COUNT * row_size}s",
         }
         is_first = self._state is None
-        if flags & _LIVE_FLAGS not in live_sizes or (is_first and flags < _FIRST_FLAGS):
+        if flags & _LIVE_FLAGS not in live_formats or (is_first and flags < _FIRST_FLAGS):
             raise ProtocolError(f"unknown frame flags {flags:#x}")
-        size = self._frame_sizes[flags] = (
-            _PREFIX_SIZE
-            + (_LONG_HEADER.size if flags & _LONG_HEADER_FLAG else _SHORT_HEADER.size)
-            + bool(flags & _TERMS_FLAG) * (_TERMS.size + self._digests.size)
-            + live_sizes[flags & _LIVE_FLAGS]
-            + bool(flags & _TRAINING_FLAG) * (_TRAINING.size + BATCH_SIZE * self._row_size)
-            + (flags // _GRADIENT_UNIT & MAX_GRADIENT_COUNT)
-            * (_GRADIENT.size + self._gradient_size)
+        formats = (
+            f"{_PREFIX_SIZE}x",
+            f"{4 * absent}{_LONG_HEADER.size}s"
+            if flags & _LONG_HEADER_FLAG
+            else _SHORT_HEADER.format + absent,
+            f"{_TERMS.size + self._digests.size}s" if flags & _TERMS_FLAG else absent,
+            live_formats[flags & _LIVE_FLAGS],
+            f"{_TRAINING.format}{BATCH_SIZE * row_size}s" if flags & _TRAINING_FLAG else 5 * absent,
+            f"{(flags // _GRADIENT_UNIT & MAX_GRADIENT_COUNT) * self._gradient.size}s",
         )
-        return size
+        layout = self._layouts[flags] = struct.Struct("<" + "".join(formats).replace("<", ""))
+        return layout
 
-    def _decode_frame(self, data: bytes, offset: int, flags: int) -> Frame:
-        if flags & _LONG_HEADER_FLAG:
-            self._decode_long_header(data, offset)
-            offset += _LONG_HEADER.size
+    def _decode_frame(self, fields: tuple[Any, ...]) -> Frame:
+        (
+            elapsed, region_change, echo_change, wall_change_ms, long_header, terms,
+            live_age, key, live_origin, live_payload,
+            training_age, lead, is_shared, training_origin, training_payload,
+            gradients,
+        ) = fields  # fmt: skip
+        if long_header:
+            self._decode_long_header(long_header)
             elapsed = region_change = echo_change = wall_change_ms = 0
-        else:
-            changes = _SHORT_HEADER.unpack_from(data, offset)
-            elapsed, region_change, echo_change, wall_change_ms = changes
-            offset += _SHORT_HEADER.size
-        if flags & _TERMS_FLAG:
-            self._decode_terms(data, offset)
-            offset += _TERMS.size + self._digests.size
-        monotonic, region_offset, echo_offset, wall_offset = self._base_times
-        monotonic += elapsed
-        region_time = monotonic + region_offset + region_change
-        assert self._state is not None
+        if terms:
+            self._decode_terms(terms)
+        monotonic, region_time, echo, wall = self._base_times
+        region_time += elapsed + region_change
+        state, sender, messages = self._state, self._incarnation, []
+        step = region_time // self._step_period_us
+        assert state is not None
+        if live_payload:
+            self._embedding = Message(
+                LIVE, step - live_age, live_origin, sender, live_payload, embedding_id=key
+            )
+            messages.append(self._embedding)
+        elif (held := self._embedding) and held.embedding_id == key:
+            messages.append(Message(LIVE, step - live_age, held.origin, sender, held.payload))
+        elif key != b"":
+            messages.append(Message(RENEWAL, step - live_age, 0, sender, b"", embedding_id=key))
+        if training_payload:
+            tag = step - training_age
+            messages.append(
+                Message(TRAINING, tag, training_origin, sender, training_payload, lead, is_shared)
+            )
+        for age, lead, payload in self._gradient.iter_unpack(gradients):
+            messages.append(Message(GRADIENT, step - age, 0, state[0], payload, lead))
         return Frame(
-            self._incarnation,
+            sender,
             self._model_id,
             region_time / 1e6,
-            monotonic / 1e6,
-            (monotonic + wall_offset + 1000 * wall_change_ms) / 1e6,
-            (monotonic + echo_offset + echo_change) / 1e6,
-            self._decode_messages(data, offset, flags, region_time // self._step_period_us),
+            (monotonic + elapsed) / 1e6,
+            (wall + elapsed + 1000 * wall_change_ms) / 1e6,
+            (echo + elapsed + echo_change) / 1e6,
+            tuple(messages)
+            if self._slot_count == SLOT_COUNT
+            else _resize_messages(messages, self._slot_count, SLOT_COUNT),
             self._terms,
-            *self._state,
+            *state,
         )
 
-    def _decode_long_header(self, data: bytes, offset: int) -> None:
+    def _decode_long_header(self, data: bytes) -> None:
         monotonic, region_time, echo, wall, incarnation, step, distance, count, days, bits = (
-            _LONG_HEADER.unpack_from(data, offset)
+            _LONG_HEADER.unpack(data)
         )
-        self._base_times = monotonic, region_time - monotonic, echo - monotonic, wall - monotonic
+        self._base_times = monotonic, region_time, echo, wall
         flags = bool(bits & 1), bool(bits & 2), bool(bits & 4), bool(bits & 8)
         self._state = incarnation, step, distance, count, days * 86400.0, *flags
 
-    def _decode_terms(self, data: bytes, offset: int) -> None:
-        frame_interval, batch_interval, revision, removal, weights_id = _TERMS.unpack_from(
-            data, offset
-        )
-        digests = self._digests.unpack_from(data, offset + _TERMS.size)
+    def _decode_terms(self, data: bytes) -> None:
+        frame_interval, batch_interval, revision, removal, weights_id = _TERMS.unpack_from(data)
+        digests = self._digests.unpack_from(data, _TERMS.size)
         digests = (digests + (0,) * SLOT_COUNT)[:SLOT_COUNT]
         if digests != self._terms.slot_digests:
             self._embedding = None
         rates = EdgeRates(frame_interval, batch_interval)
         self._terms = EdgeTerms(rates, revision, removal, weights_id, digests)
-
-    def _decode_messages(
-        self, data: bytes, offset: int, flags: int, clock_step: int
-    ) -> tuple[Message, ...]:
-        assert self._state is not None
-        messages, sender = [], self._incarnation
-        if flags & _RENEWAL_FLAG:
-            age, key = _RENEWAL.unpack_from(data, offset)
-            offset += _RENEWAL.size
-            if (held := self._embedding) and held.embedding_id == key:
-                message = Message(LIVE, clock_step - age, held.origin, sender, held.payload)
-            else:
-                message = Message(RENEWAL, clock_step - age, 0, sender, b"", embedding_id=key)
-            messages.append(message)
-        elif flags & _LIVE_FLAG:
-            age, key, origin = _LIVE.unpack_from(data, offset)
-            start = offset + _LIVE.size
-            offset = start + self._row_size * (LIVE_ROW_COUNT if flags & _SPEED_FLAG else 1)
-            payload = data[start:offset]
-            message = Message(LIVE, clock_step - age, origin, sender, payload, embedding_id=key)
-            self._embedding = message
-            messages.append(message)
-        if flags & _TRAINING_FLAG:
-            age, lead, is_shared, origin = _TRAINING.unpack_from(data, offset)
-            start = offset + _TRAINING.size
-            offset = start + BATCH_SIZE * self._row_size
-            payload = data[start:offset]
-            step = clock_step - age
-            messages.append(Message(TRAINING, step, origin, sender, payload, lead, is_shared))
-        for _ in range(flags // _GRADIENT_UNIT & MAX_GRADIENT_COUNT):
-            age, lead = _GRADIENT.unpack_from(data, offset)
-            start = offset + _GRADIENT.size
-            offset = start + self._gradient_size
-            payload = data[start:offset]
-            messages.append(Message(GRADIENT, clock_step - age, 0, self._state[0], payload, lead))
-        return tuple(map(self._pad_slots, messages) if self._slot_count < SLOT_COUNT else messages)
-
-    def _pad_slots(self, message: Message) -> Message:
-        payload = _resize_rows(message.payload, message.kind, self._slot_count, SLOT_COUNT)
-        return replace(message, payload=payload)

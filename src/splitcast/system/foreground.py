@@ -6,8 +6,6 @@ The step then takes several times as long. Thread priorities have no effect on t
 
 import threading
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
 
 POLL_PERIOD_S = 0.005
 MAX_PAUSE_S = 0.5  # so that the computation also ends if the foreground is never idle
@@ -17,23 +15,26 @@ _thread_ids: set[int] = set()  # of the process, like the GIL
 _wait_starts: dict[int, float] = {}  # by thread id; monotonic
 
 
-@contextmanager
-def run_in_foreground() -> Iterator[None]:
-    _thread_ids.add(thread_id := threading.get_ident())
-    try:
-        yield
-    finally:
-        _thread_ids.discard(thread_id)
+class _Foreground:
+    def __enter__(self) -> None:
+        _thread_ids.add(threading.get_ident())
+
+    def __exit__(self, *_: object) -> None:
+        _thread_ids.discard(threading.get_ident())
 
 
-@contextmanager
-def leave_foreground() -> Iterator[None]:
+class _Wait:
     """For a wait without the GIL. A computation resumes only if it lasts over SHORT_WAIT_S."""
-    _wait_starts[thread_id := threading.get_ident()] = time.monotonic()
-    try:
-        yield
-    finally:
-        del _wait_starts[thread_id]
+
+    def __enter__(self) -> None:
+        _wait_starts[threading.get_ident()] = time.monotonic()
+
+    def __exit__(self, *_: object) -> None:
+        del _wait_starts[threading.get_ident()]
+
+
+# Classes, because a step would spend 20 us on each context manager that is made from a generator.
+run_in_foreground, leave_foreground = _Foreground, _Wait
 
 
 def yield_to_foreground() -> None:

@@ -14,6 +14,7 @@ retransmits ever more rarely, so it frees the window by itself.
 import math
 from collections.abc import Iterable
 from functools import lru_cache
+from operator import attrgetter
 
 from splitcast.protocol.budget import RETRANSMISSION_COUNT, TokenBucket
 from splitcast.transport.edge import Connection
@@ -24,6 +25,7 @@ LOOKAHEAD_S = 1.0  # the shorter window of P7
 MIN_RETRANSMISSION_TIMEOUT_S = 0.2  # Linux adds it to the round trip
 DELAYED_ACKNOWLEDGMENT_S = 0.04  # Linux
 SACK_BYTES = 12  # in the acknowledgment of a duplicate
+_get_silence = attrgetter("statistics.silence_s")
 
 
 def count_retransmissions(timeout_s: float, idle_s: float) -> int:
@@ -87,7 +89,8 @@ def update_window(
         duplicate_bytes += statistics.segment_overhead + SACK_BYTES
         if connection.state is State.FILTERED:
             connection.apply_event(Event.COVERED)
-    for connection in sorted(overdue, key=lambda item: item.statistics.silence_s):
+    overdue.sort(key=_get_silence)
+    for connection in overdue:
         byte_count = estimate_backlog_bytes(connection.statistics)
         is_covered = backlog_bytes + byte_count <= bucket.backlog_limit
         if is_covered:
@@ -98,5 +101,7 @@ def update_window(
     limit = max(limit - duplicate_bytes, bucket.unacknowledged_limit / 2)  # any frame still fits
     window = limit - reserved_bytes / RETRANSMISSION_COUNT
     # Unauthenticated attempts must not be able to close the window.
-    attempt_bytes = sum(estimate_retransmitted_bytes(item.statistics) for item in attempts)
+    attempt_bytes = 0
+    for attempt in attempts:
+        attempt_bytes += estimate_retransmitted_bytes(attempt.statistics)
     return max(window - attempt_bytes / RETRANSMISSION_COUNT, window / 2, 0.0)

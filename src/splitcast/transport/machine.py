@@ -80,8 +80,9 @@ class PeerMachine:
         self._generator = generator
         self._bucket = protocol.bucket
         self._handshake_bucket = TokenBucket(1, now.monotonic)
+        self._connections: list[Connection] = []  # the open ones; replaced, never changed
+        self._may_have_duplicates = False
         self._window = 0.0
-        self._round_trip_s = 0.0  # the shortest of any open connection
         self._step_time = self._measurement_time = self._probe_time = now.monotonic
         self._send_time = math.inf  # of the step's frames that have not fit yet
 
@@ -102,6 +103,8 @@ class PeerMachine:
             edge = edges[neighbor_id] = self.edges.get(neighbor_id) or Edge(neighbor_id, 0.0)
             edge.dial_time = now.monotonic + (0 if self._dials_first(edge) else DIAL_DELAY_S / 4)
         self.edges = edges  # other threads read it
+        self._update_open_connections()
+        self._may_have_duplicates = True
 
     def close_connections(self, neighbor_ids: Collection[str], now: Instant) -> None:
         """Close all attempts, and the open connections of `neighbor_ids`."""
@@ -133,7 +136,7 @@ class PeerMachine:
         monotonic = now.monotonic
         if monotonic >= self._send_time:
             self.send_frames(now)
-        if not (self.attempts or self._list_idle_edges()):
+        if not self.attempts and len(self._connections) == len(self.edges):
             return self._send_time
         for attempt in list(self.attempts.values()):
             if attempt.state is not State.CLOSED and monotonic >= attempt.deadline:
@@ -155,38 +158,35 @@ class PeerMachine:
     def receive_frames(self, now: Instant) -> SendWindow:
         """Pass all received frames to the protocol, and return what may be sent in this step."""
         self._step_time, self._send_time = now.monotonic, math.inf
-        for connection in self._list_open_connections():
-            self._read_frames(connection, now)
-        connections = self._update_window(now)
-        edges, oldest_time = self.edges.items(), now.monotonic - 5 * SLOW_DIAL_DELAY_S
-        self.protocol.report_duplicates([x for x, y in edges if y.duplicate_time > oldest_time])
-        # One frame in flight per edge bounds what TCP retransmits, or delivers after a heal.
-        writable_ids = [
-            key
-            for key, edge in edges
-            if edge.connection and not edge.connection.statistics.unacknowledged_bytes
-        ]
+        writable_ids = []
+        for key, edge in self.edges.items():
+            if connection := edge.connection:
+                self._read_frames(connection, now)
+                # One frame in flight per edge bounds what TCP retransmits, or sends after a heal.
+                if edge.connection and not connection.statistics.unacknowledged_bytes:
+                    writable_ids.append(key)
+        self._update_window(now)
+        if self._may_have_duplicates:
+            self._report_duplicates(now)
         if self._window >= len(writable_ids) * FULL_FRAME_COST:
             return SendWindow(writable_ids, math.inf)
         # The window reopens with each round trip, but a frame that never fits would block the rest.
         byte_limit = self._window
         if byte_limit >= FULL_FRAME_COST:
-            delay_s = self._round_trip_s + DELAYED_ACKNOWLEDGMENT_S
-            byte_limit *= math.ceil(self.protocol.step_period_s / delay_s)
-            byte_limit /= sum(get_window_share(x.statistics) for x in connections) / len(
-                connections
-            )
+            shares = [get_window_share(item.statistics) for item in self._connections]
+            byte_limit *= math.ceil(self.protocol.step_period_s / self._get_acknowledgment_delay())
+            byte_limit /= sum(shares) / len(shares)
         return SendWindow(self._omit_silent_edges(writable_ids, now), byte_limit)
 
     def send_frames(self, now: Instant) -> None:
         """Send those of the step's frames that fit the window and the bucket."""
         costs, bucket = self.protocol.unsent_costs, self._bucket
-        is_stale = (
-            now.monotonic - self._measurement_time > DELAYED_ACKNOWLEDGMENT_S + self._round_trip_s
-        )
+        age_s = now.monotonic - self._measurement_time
         if costs and self._send_time < math.inf:
             self._reopen_window(now)
-        elif costs and is_stale:
+        elif (
+            costs and age_s > DELAYED_ACKNOWLEDGMENT_S and age_s > self._get_acknowledgment_delay()
+        ):
             self._measure_connections(now)
         token_count, neighbor_ids = bucket.get_tokens(now.monotonic), []
         is_ample = self._window >= sum(costs.values())
@@ -204,9 +204,8 @@ class PeerMachine:
         self._send_time = math.inf
         if costs := self.protocol.unsent_costs:
             token_count = min(sum(costs.values()), bucket.unacknowledged_limit)
-            delay_s = self._round_trip_s + DELAYED_ACKNOWLEDGMENT_S
             refill_time = bucket.get_refill_time(now.monotonic, token_count)
-            self._send_time = max(now.monotonic + delay_s, refill_time)
+            self._send_time = max(now.monotonic + self._get_acknowledgment_delay(), refill_time)
 
     # Attempts
 
@@ -332,6 +331,7 @@ class PeerMachine:
                 item.state is State.HELLO and not item.is_inbound for item in rivals
             ):
                 raise ConnectionAbortedError("both ends dialed at once")
+        self._may_have_duplicates = True
         edge.accept_incarnation(hello, attempt.creation_time, now.monotonic)
 
         error = ConnectionAbortedError("replaced by a new connection")
@@ -344,6 +344,7 @@ class PeerMachine:
         self.protocol.open_edge(edge.neighbor_id)
         edge.connection, edge.state, edge.error = attempt, "connected", None
         edge.open_time = now.monotonic
+        self._update_open_connections()
         for rival in rivals:
             if not rival.is_inbound:
                 self._close_connection(rival, error, now)
@@ -364,8 +365,19 @@ class PeerMachine:
 
     # Open connections
 
-    def _list_open_connections(self) -> list[Connection]:
-        return [edge.connection for edge in self.edges.values() if edge.connection]
+    def _update_open_connections(self) -> None:
+        self._connections = [edge.connection for edge in self.edges.values() if edge.connection]
+
+    def _get_acknowledgment_delay(self) -> float:
+        """Return the seconds after which a sent frame may first make room in the window."""
+        round_trips_s = [item.statistics.round_trip_s for item in self._connections]
+        return min(round_trips_s, default=0.0) + DELAYED_ACKNOWLEDGMENT_S
+
+    def _report_duplicates(self, now: Instant) -> None:
+        oldest_time = now.monotonic - 5 * SLOW_DIAL_DELAY_S
+        neighbor_ids = [x for x, edge in self.edges.items() if edge.duplicate_time > oldest_time]
+        self.protocol.report_duplicates(neighbor_ids)
+        self._may_have_duplicates = bool(neighbor_ids)
 
     def _close_if_reset(self, edge: Edge, now: Instant) -> None:
         """Call it after `_read_frames`, which reports no error that follows the frames."""
@@ -403,9 +415,9 @@ class PeerMachine:
         self._measure_connection(connection, now)
         if frames:
             connection.arrival = connection.link.get_arrival()
-        for frame in frames[-MAX_FRAMES_PER_STEP:]:
-            if self._deliver_frame(connection, frame):
-                connection.progress_time = now.monotonic
+            for frame in frames[-MAX_FRAMES_PER_STEP:]:
+                if self._deliver_frame(connection, frame):
+                    connection.progress_time = now.monotonic
         silence_s = now.monotonic - connection.progress_time
         if silence_s > SILENCE_TIMEOUT_S and silence_s > (
             timeout_s := self._get_timeout(connection)
@@ -447,30 +459,24 @@ class PeerMachine:
     # All connections
 
     def _measure_connections(self, now: Instant) -> None:
-        for connection in self._list_open_connections():
+        for connection in self._connections:
             self._measure_connection(connection, now)
         self._update_window(now)
 
     def _reopen_window(self, now: Instant) -> None:
         """Within a step, only an acknowledgment of this site's frames makes room."""
-        for connection in self._list_open_connections():
+        for connection in self._connections:
             if connection.has_new_frame or connection.statistics.unacknowledged_bytes:
                 self._measure_connection(connection, now)
         self._update_window(now)
 
-    def _update_window(self, now: Instant) -> list[Connection]:
-        """Return the open connections."""
+    def _update_window(self, now: Instant) -> None:
         attempts = self.attempts.values()
         for attempt in attempts:
             self._measure_connection(attempt, now)
-        connections, frame_period_s = (
-            self._list_open_connections(),
-            self.protocol.get_frame_period(),
-        )
-        self._window = update_window(self._bucket, connections, attempts, frame_period_s)
-        self._round_trip_s = min([x.statistics.round_trip_s for x in connections], default=0.0)
+        frame_period_s = self.protocol.get_frame_period()
+        self._window = update_window(self._bucket, self._connections, attempts, frame_period_s)
         self._measurement_time = now.monotonic
-        return connections
 
     def _measure_connection(self, connection: Connection, now: Instant, extra: int = 0) -> None:
         """Charge the bytes that have left, and `extra` bytes that are about to."""
@@ -506,6 +512,7 @@ class PeerMachine:
         connection.link.close()
         if edge and edge.connection is connection:
             edge.connection = None
+            self._update_open_connections()
             self._record_failure(edge, error, now)
             self.on_change(edge)
         elif edge and not edge.connection:

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable
+from operator import attrgetter
 
 from msgspec import msgpack
 
@@ -20,6 +21,7 @@ MAX_PUBLICATION_PERIOD_S = 0.75
 # Building the status costs a twentieth of a step. Its counters are published with every step, and
 # the rest when the readings, an error or an edge change, by `expire_status`, and at this period.
 STATUS_PERIOD_S = 10.0
+_get_connection_state, _get_terms = attrgetter("state", "error"), attrgetter("terms")
 
 
 class RecordPublisher:
@@ -69,19 +71,17 @@ class RecordPublisher:
             fallback, self._inputs = publisher.get_fallback_forecast(prepared), prepared.inputs
             self._contents = self._encoder.encode_contents(fallback, forecast)
         # With the strict fallback, a neighbor's freshness need not change the forecast.
-        messages = publisher.snapshot.live_messages if publisher.snapshot else []
         status_key = (
             (forecast.origin, forecast.latest_reading, forecast.detector_flags),
             (forecast.missing_neighbors, publisher, engine.history.version, engine.commit_error),
-            [(edge.state, edge.error) for edge in network.edges.values()],
-            [neighbor.terms for neighbor in neighbors.values()],
-            [message is None for message in messages],
+            [*map(_get_connection_state, network.edges.values())],
+            [*map(_get_terms, neighbors.values())],
+            [*map(bool, publisher.snapshot.live_messages if publisher.snapshot else ())],
         )
-        live_steps = {
-            key: message.step
-            for key in forecast.missing_neighbors
-            if key in neighbors and (message := neighbors[key].live_message)
-        }
+        live_steps = {}
+        for key in forecast.missing_neighbors:
+            if key in neighbors and (message := neighbors[key].live_message):
+                live_steps[key] = message.step
         return Publication(
             *self._contents,
             self._encode_status(status_key, now),

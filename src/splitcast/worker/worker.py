@@ -52,6 +52,7 @@ class Worker(WorkerInterface):
         self._has_new_configuration = False
         self._retry_time = math.inf  # of a configuration that could not be applied
         self._settings_version = self._post_configuration_number = 0
+        self._settings_path = os.fsencode(configuration.directory / SETTINGS_FILE)
         self._post_configuration_lock = threading.Lock()
         self._channel = channel
         self._lease_record, self._start_replica = lease_record, start_replica
@@ -182,14 +183,14 @@ class Worker(WorkerInterface):
 
         Only a site without replicas does this. A replica's blocks are the committed ones.
         """
-        running = self._backend.configuration
-        with suppress(InputError, OSError):  # the server reports it
-            version = os.stat(f"{running.directory}/{SETTINGS_FILE}").st_ctime_ns
-            if version != self._settings_version:
-                self._settings_version = version
+        try:
+            if (version := os.stat(self._settings_path).st_ctime_ns) != self._settings_version:
+                self._settings_version, running = version, self._backend.configuration
                 edited = apply_access_settings(running, read_settings(running.directory))
                 if running.peers.keys() - edited.peers.keys():
                     self._runtime.reconfigure_peers(edited)
+        except (InputError, OSError):
+            pass  # the server reports it
 
     def _observe_command(self) -> None:
         self._backend.start_loading()

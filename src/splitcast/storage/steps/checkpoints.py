@@ -53,6 +53,7 @@ BASE_KEY = b"base"  # a random id of the LMDB commit
 READINGS_KEY = b"readings"
 
 Record = TypeVar("Record")
+_encode_record = msgspec.msgpack.Encoder().encode
 
 
 class ReadingsMark(msgspec.Struct, frozen=True):
@@ -74,6 +75,7 @@ class _Content:
     checksums: dict[str, PackedArray] = field(default_factory=dict)
     logged_records: dict[bytes, bytes] = field(default_factory=dict)  # which LMDB lacks
     log_capacity: int = MIN_LOG_CAPACITY
+    readings_mark: ReadingsMark | None = None
 
     def add_step(self, state: SavedState, records: dict[bytes, bytes]) -> LogEntry:
         """Advance to `state`. Return the entry that holds its changes and `records`."""
@@ -235,12 +237,12 @@ class CheckpointStore:
         content, self._saved = self._saved or _Content(), None
         entries = []
         for state, audit_records in states:
-            records = {
-                _get_audit_key(record.update_count + record.shed_count): _encode_value(record)
-                for record in audit_records
-            }
-            if mark := self.readings_mark:
-                records[READINGS_KEY] = _encode_value(mark)
+            records = {}
+            for record in audit_records:
+                key = _get_audit_key(record.update_count + record.shed_count)
+                records[key] = _encode_value(record)
+            if (mark := self.readings_mark) and mark != content.readings_mark:
+                records[READINGS_KEY], content.readings_mark = _encode_value(mark), mark
             entries.append(content.add_step(state, records))
 
         self._commit_clock = self._commit_clock[0], time.monotonic()
@@ -339,7 +341,7 @@ def _delete_old_audit_records(transaction: lmdb.Transaction, step_count: int) ->
 
 
 def _encode_value(record: msgspec.Struct) -> bytes:
-    return add_checksum(bytes([CHECKPOINT_FORMAT_VERSION]) + msgspec.msgpack.encode(record))
+    return add_checksum(b"%c%b" % (CHECKPOINT_FORMAT_VERSION, _encode_record(record)))
 
 
 def _get_audit_key(step_count: int) -> bytes:
