@@ -2,8 +2,9 @@
 
 Usage: python -m benchmarks.busy_site.synthetic_site SITE_DIR NEIGHBOR_COUNT [SERVER_COUNT]
 
-It makes 2 steps a second. A block changes in each, and a third of the detectors have a flag. Each
-minute, and at once on SIGUSR1, the origin moves and every block changes.
+It makes 2 steps a second, and a third of the detectors have a flag. At a large site, each step
+changes three whole blocks and a hundredth of the detectors, which lie in most of the other blocks.
+Each minute, and at once on SIGUSR1, the origin moves and every detector changes.
 """
 
 import os
@@ -26,7 +27,8 @@ from tests.support.api import build_forecast, build_status
 
 STEP_PERIOD_S = 0.5
 BLOCK_SIZE = 128
-CHANGED_BLOCK_COUNT = 3  # per step, for 100 posts and 150 neighbors' embeddings a minute
+CHANGED_BLOCK_COUNT = 3  # per step, for 150 neighbors' embeddings a minute
+POST_COUNT = 100  # that a minute's readings come in
 ARRAY_NAMES = ("values", "typical", "lower", "upper", "speed", "congestion")
 
 
@@ -61,9 +63,9 @@ def run_worker(arguments: WorkerArguments, directory: str) -> None:
         changes = {"step": step, "neighbor_steps": dict.fromkeys(neighbor_ids, step - 1)}
         if has_new_origin or len(block_rows) > CHANGED_BLOCK_COUNT:
             blocks = generator.choice(len(block_rows), CHANGED_BLOCK_COUNT)
-            changed_rows = (
-                rows if has_new_origin else np.concatenate([block_rows[i] for i in blocks])
-            )
+            posted_rows = np.array_split(np.arange(len(rows)), POST_COUNT)[step % POST_COUNT]
+            changed_rows = np.concatenate([posted_rows, *(block_rows[i] for i in blocks)])
+            changed_rows = rows if has_new_origin else changed_rows
             for name in ARRAY_NAMES:
                 changes[name] = getattr(forecast, name).copy()
                 changes[name][changed_rows] = generator.uniform(0, 60, (len(changed_rows), 3))
