@@ -153,6 +153,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [Checking P6 and P7 from outside, on one machine](fault-harness.md)
 - [The regression scripts on release 0.7.0](regression-scripts.md)
 - [The national load, and a generator that keeps up with it](national-load.md)
+- [What serving the national load costs](national-serving.md)
 - [The promise checks](promise-check.md)
 - [Tables of the promise check at `7363543` and `206f72f`](promise-check-tables.md)
 - [The promise check of 0.7.0](promise-check-0.7.0.md)

@@ -274,3 +274,22 @@ def test_subset_renders_only_its_blocks_and_a_change_discards_only_its_own():
     forecast = dataclasses.replace(forecast, values=values)
     encode_document(f"detectors={forecast.detector_ids[rows[3][0]]}", forecast, encoder)
     assert layout.stale_blocks == {5}
+
+
+def test_scattered_change_renders_only_its_detectors(monkeypatch):
+    generator, encoder = np.random.default_rng(0), Encoder()
+    forecast = build_block_forecast(generator, 1500)
+    encode_document("", forecast, encoder)
+    layout, rendered_rows = encoder.encoder.get_layout(DEFAULT_VARIANT), []
+    encode_entries = layout._encode_entries
+
+    def observe_rows(index, rows, fields):
+        rendered_rows.extend(rows)
+        encode_entries(index, rows, fields)
+
+    monkeypatch.setattr(layout, "_encode_entries", observe_rows)
+    values, changed_rows = forecast.values.copy(), [int(rows[1]) for rows in forecast.block_rows]
+    values[changed_rows, 2] += 1
+    forecast = dataclasses.replace(forecast, values=values)
+    assert encode_document("", forecast, encoder) == encode_document("", forecast)
+    assert sorted(rendered_rows) == sorted(changed_rows)

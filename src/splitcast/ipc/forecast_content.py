@@ -8,6 +8,7 @@ The encoder returns the same object for a part that has not changed. So shared m
 the servers' rendering all cost only as much as the change. journal/publication.md has the figures.
 """
 
+from collections.abc import Sequence
 from operator import attrgetter
 from typing import Any
 
@@ -61,10 +62,15 @@ class Block(Struct, frozen=True, array_like=True):
     flags: dict[str, list[str]]  # detector ids by flag
 
     def get_array(self, name: str) -> NDArray[np.float32] | None:
-        """Return the [detector, horizon] values."""
-        if (data := self.arrays.get(name)) is None:
-            return None
-        return np.frombuffer(data, "<f4").reshape(-1, len(HORIZONS_MIN))
+        return join_arrays([self], name)
+
+
+def join_arrays(blocks: Sequence[Block], name: str) -> NDArray[np.float32] | None:
+    """Return the [detector, horizon] values of `blocks`, which are of one content."""
+    if name not in blocks[0].arrays:
+        return None
+    data = b"".join([block.arrays[name] for block in blocks])
+    return np.frombuffer(data, "<f4").reshape(-1, len(HORIZONS_MIN))
 
 
 decode_block = msgpack.Decoder(Block).decode

@@ -8,6 +8,8 @@ import re
 from html import escape
 from time import gmtime, strftime
 
+import numpy as np
+
 from splitcast.ipc.forecast_content import Content
 from splitcast.ipc.shared_publication import ServedForecast
 from splitcast.schema.quantities import HORIZONS_MIN, METERS_PER_SECOND, Quantity
@@ -70,8 +72,7 @@ class DatexLayout(ResponseLayout):
         super().set_content(content, digest)
         if content.summary.origin != self._origin:  # each entry has its times
             self._origin = content.summary.origin
-            for index in range(len(content.blocks)):
-                self._discard_block(index)
+            self._discard_rows(np.arange(len(self.entries)))
 
     def build_frame(self, forecast: ServedForecast, tags: bytes) -> Frame:
         summary = forecast.content.summary
@@ -91,8 +92,8 @@ class DatexLayout(ResponseLayout):
         )
         return prefix.encode(), b"", b"</d2:payload>\n"
 
-    def _encode_entries(self, index: int, fields: Fields, flags: dict[str, list[str]]) -> None:
-        keys, ids = self._detectors.block_keys[index], self._detectors.block_ids[index]
+    def _encode_entries(self, index: int, rows: list[int], fields: Fields) -> None:
+        keys, ids = self._detectors.select_rows(rows)
         summary = self.content.summary
         spans = dict(zip(HORIZONS_MIN, compute_label_spans(summary.interval_s), strict=True))
         periods = [
@@ -101,7 +102,7 @@ class DatexLayout(ResponseLayout):
         ]
         arrays = {"speed": fields["speed"]} if "speed" in fields else {}
         arrays = {summary.target: fields["forecast"]} | arrays
-        rows = {
+        values_by_name = {
             name: (arrays[name].astype(float) * self._get_factor(name)).tolist()
             for name in VALUES
             if name in arrays
@@ -115,7 +116,7 @@ class DatexLayout(ResponseLayout):
                 f'{location}<basicData xsi:type="{VALUES[name][0]}">{period}'
                 f"{'' if math.isnan(value) else VALUES[name][1].format(value)}"
                 "</basicData></physicalQuantity>\n"
-                for name, values in rows.items()
+                for name, values in values_by_name.items()
                 for period, value in zip(periods, values[row], strict=True)
             ).encode()
 

@@ -1,15 +1,15 @@
 """A forecast as JSON, CSV or GeoJSON.
 
 A layout holds one encoded entry per detector and none of the steps, so a response for any subset
-only joins entries. A block's entries are rendered when a request needs them, and stay valid until
-that block changes.
+only joins entries. An entry is stale once its detector's values or its block's flags have changed.
+A block's stale entries are rendered when a request needs that block.
 """
 
 import csv
 import io
 from abc import ABC, abstractmethod
 from collections.abc import Collection, Iterable, Sequence
-from itertools import compress, count
+from itertools import compress, count, repeat
 from operator import add, itemgetter, ne
 from time import gmtime, strftime
 from urllib.parse import quote
@@ -21,16 +21,24 @@ from xxhash import xxh3_64_intdigest
 
 from splitcast.http.large_response import CHUNK_BYTES
 from splitcast.http.responses import JSON_CONTENT_TYPE, build_response_template
-from splitcast.ipc.forecast_content import Block, Content, decode_block, decode_detector_table
+from splitcast.ipc.forecast_content import (
+    Block,
+    Content,
+    decode_block,
+    decode_detector_table,
+    join_arrays,
+)
 from splitcast.ipc.shared_publication import ServedForecast
 from splitcast.region.manifest import Manifest
 from splitcast.region.table import escape_formula
+from splitcast.schema.arrays import Integers
 from splitcast.schema.forecast import get_decimal_count
 from splitcast.schema.forecast_query import Variant
 from splitcast.schema.forecast_schema import INCLUDED_FIELDS
 from splitcast.schema.quantities import HORIZONS_MIN, Quantity
 
 Fields = dict[str, NDArray[np.float32]]
+Flags = dict[str, list[str]]  # detector ids by flag
 Frame = tuple[bytes, bytes, bytes]  # a body is `prefix + separator.join(rows) + suffix`
 _DetectorFlags = tuple[str, list[str]]  # an id and its flags
 
@@ -46,15 +54,21 @@ class Detectors:
         self.coordinates = manifest.coordinates
         labels = [self.unit, self.speed_unit, *map(manifest.coordinates.get, table.ids)]
         self.digest = xxh3_64_intdigest(encoded_table + orjson.dumps(labels))
-        self.keys = [quote(each).encode() for each in table.ids]
-        block_rows = [rows.tolist() for rows in table.list_block_rows()]
-        self.block_ids = [[table.ids[row] for row in rows] for rows in block_rows]
+        self.ids, self.keys = table.ids, [quote(each).encode() for each in table.ids]
+        self.block_rows: list[Integers] = [rows.astype(int) for rows in table.list_block_rows()]
+        self.blocks_by_row = np.empty(len(table.ids), int)
+        for index, rows in enumerate(self.block_rows):
+            self.blocks_by_row[rows] = index
         self.block_keys: list[list[bytes]] = [
-            [self.keys[row] for row in rows] for rows in block_rows
+            [self.keys[row] for row in rows.tolist()] for rows in self.block_rows
         ]
-        self.blocks_by_key = {
-            key: index for index, keys in enumerate(self.block_keys) for key in keys
-        }
+        self.blocks_by_key: dict[bytes, int] = dict(
+            zip(self.keys, self.blocks_by_row.tolist(), strict=True)
+        )
+
+    def select_rows(self, rows: list[int]) -> tuple[list[bytes], list[str]]:
+        """Return their keys and their ids."""
+        return [self.keys[row] for row in rows], [self.ids[row] for row in rows]
 
     def get_shared_key(self, key: bytes) -> bytes:
         """Return the object in `keys` that equals `key`."""
@@ -71,20 +85,24 @@ class ResponseLayout(ABC):
 
     def __init__(self, detectors: Detectors, variant: Variant) -> None:
         self.entries = dict.fromkeys(detectors.keys, b"")  # in the site's order
-        self.stale_blocks: set[int] = set()  # whose entries are not those of `content`
+        block_count = len(detectors.block_rows)
+        self.stale_blocks = set(range(block_count))  # that have a stale entry
+        self.block_flags: list[Flags] = [{} for _ in range(block_count)]
         self._detectors, self._variant = detectors, variant
         self._variant_name = repr(variant).encode()
-        self._blocks: Sequence[bytes] = [b""] * len(detectors.block_keys)
+        self._blocks: Sequence[bytes] = [b""] * block_count
+        self._fields: Fields = {}  # of the whole site
+        self._is_stale = np.ones(len(detectors.keys), np.bool_)  # by row
         self._speed_unit = (
             {"speed_unit": detectors.speed_unit} if "speed" in variant.include else {}
         )
 
     def set_content(self, content: Content, digest: int) -> None:
         """`digest` covers everything that a response can contain, but the numbers of the steps."""
-        for index in compress(count(), map(ne, content.blocks, self._blocks)):
-            if index not in self.stale_blocks:
-                self._discard_block(index)
+        changed_indexes = list(compress(count(), map(ne, content.blocks, self._blocks)))
         self.content, self._blocks, summary = content, content.blocks, content.summary
+        if changed_indexes:
+            self._read_blocks(changed_indexes)
         context = {
             "origin": _format_time(summary.origin),
             "latest_reading": _format_time(summary.latest_reading),
@@ -103,9 +121,11 @@ class ResponseLayout(ABC):
                 self.render_block(index)
 
     def render_block(self, index: int) -> None:
-        block = decode_block(self._blocks[index])
-        fields = _select_fields(block, self.content.summary.target, self._variant)
-        self._encode_entries(index, fields, block.flags)
+        rows = self._detectors.block_rows[index]
+        rows = rows[self._is_stale[rows]]
+        fields = {name: values.take(rows, 0) for name, values in self._fields.items()}
+        self._encode_entries(index, rows.tolist(), fields)
+        self._is_stale[rows] = False
         self.stale_blocks.remove(index)
 
     def encode_rows(self, keys: Collection[bytes] | None) -> list[bytes]:
@@ -116,12 +136,32 @@ class ResponseLayout(ABC):
     def build_frame(self, forecast: ServedForecast, tags: bytes) -> Frame:
         """`tags` is an unclosed JSON object."""
 
-    def _discard_block(self, index: int) -> None:
-        self.stale_blocks.add(index)
+    def _read_blocks(self, indexes: list[int]) -> None:
+        """Compare all blocks in one pass, since a post changes a few detectors in most of them."""
+        blocks = [decode_block(self._blocks[index]) for index in indexes]
+        block_rows, is_changed = self._detectors.block_rows, np.zeros_like(self._is_stale)
+        rows = np.concatenate([block_rows[index] for index in indexes])
+        fields = _select_fields(blocks, self.content.summary.target, self._variant)
+        for name, values in fields.items():
+            if name not in self._fields:
+                self._fields[name] = np.zeros((len(is_changed), values.shape[1]), np.float32)
+            # The bits are compared, because NaN differs from itself.
+            differs = self._fields[name].take(rows, 0).view(np.uint32) != values.view(np.uint32)
+            changed_indexes = np.flatnonzero(differs) // values.shape[1]
+            self._fields[name][rows[changed_indexes]] = values.take(changed_indexes, 0)
+            is_changed[rows[changed_indexes]] = True
+        for index, block in zip(indexes, blocks, strict=True):
+            if block.flags != self.block_flags[index]:
+                self.block_flags[index], is_changed[block_rows[index]] = block.flags, True
+        self._discard_rows(np.flatnonzero(is_changed & ~self._is_stale))
+
+    def _discard_rows(self, rows: Integers) -> None:
+        self._is_stale[rows] = True
+        self.stale_blocks.update(self._detectors.blocks_by_row[rows].tolist())
 
     @abstractmethod
-    def _encode_entries(self, index: int, fields: Fields, flags: dict[str, list[str]]) -> None:
-        """Update `entries` for one block. `flags` has the detector ids of each flag."""
+    def _encode_entries(self, index: int, rows: list[int], fields: Fields) -> None:
+        """Update `entries` for `rows` of the site, which are in block `index` and have `fields`."""
 
 
 class JsonLayout(ResponseLayout):
@@ -137,10 +177,8 @@ class JsonLayout(ResponseLayout):
         self._flags: dict[bytes, _DetectorFlags | None] = dict.fromkeys(detectors.keys)
         self._has_flags = False
         self._site_flags = b""  # encoded; empty if it is outdated
-        # By block: the starts of its entries, its flags, and its keys that have one.
-        self._prefixes: dict[int, list[bytes]] = {}
-        self.block_flags: list[dict[str, list[str]] | None] = [None] * len(detectors.block_keys)
-        self._flagged_keys: dict[int, dict[bytes, None]] = {}
+        self._prefixes = [b"],%b:[" % orjson.dumps(each) for each in detectors.ids]  # by row
+        self._rendered_flags = self.block_flags.copy()  # those that `_flags` has
 
     def encode_rows(self, keys: Collection[bytes] | None, flags: bytes = b"") -> list[bytes]:
         """A caller that has kept the result of `encode_flags` may pass it."""
@@ -176,31 +214,27 @@ class JsonLayout(ResponseLayout):
     def encode_flags(self, keys: Iterable[bytes]) -> bytes:
         return _encode_flags(map(self._flags.__getitem__, keys))
 
-    def _discard_block(self, index: int) -> None:
-        super()._discard_block(index)
-        if index in self._prefixes:  # it has been rendered
-            self.plain_entries.update(dict.fromkeys(self._detectors.block_keys[index]))
+    def _discard_rows(self, rows: Integers) -> None:
+        super()._discard_rows(rows)
+        keys = map(self._detectors.keys.__getitem__, rows.tolist())
+        self.plain_entries.update(zip(keys, repeat(None), strict=False))
 
-    def _encode_entries(self, index: int, fields: Fields, flags: dict[str, list[str]]) -> None:
-        keys, ids = self._detectors.block_keys[index], self._detectors.block_ids[index]
-        if index not in self._prefixes:
-            self._prefixes[index] = [b"],%b:[" % orjson.dumps(each) for each in ids]
-        if flags != self.block_flags[index]:
+    def _encode_entries(self, index: int, rows: list[int], fields: Fields) -> None:
+        keys = [self._detectors.keys[row] for row in rows]
+        if (flags := self.block_flags[index]) is not self._rendered_flags[index]:
             flags_by_id = _group_flags(flags)
-            flagged = {
-                key: (detector_id, flags_by_id[detector_id])
-                for key, detector_id in zip(keys, ids, strict=True)
-                if detector_id in flags_by_id
-            }
-            self._flags.update(dict.fromkeys(keys) | flagged)
-            self.block_flags[index], self._flagged_keys[index] = flags, dict.fromkeys(flagged)
+            for key, row in zip(keys, rows, strict=True):  # all of the block
+                names = flags_by_id.get(detector_id := self._detectors.ids[row])
+                self._flags[key] = (detector_id, names) if names else None
+            self._rendered_flags[index] = flags
             self._site_flags, self._has_flags = b"", any(self.block_flags)
+        prefixes = [self._prefixes[row] for row in rows]
         for name, values in fields.items():
-            texts = map(add, self._prefixes[index], _format_rows(values))
-            entries = dict(zip(keys, texts, strict=True))
+            entries = zip(keys, map(add, prefixes, _format_rows(values)), strict=True)
             if name == "forecast":
-                self.entries.update(entries)
-                self.plain_entries.update(entries | self._flagged_keys[index])
+                for key, entry in entries:
+                    self.entries[key] = entry
+                    self.plain_entries[key] = None if self._flags[key] else entry
             else:
                 if (included := self._included.get(name.encode())) is None:
                     included = self._included[name.encode()] = self.entries.copy()  # for its order
@@ -230,9 +264,9 @@ class CsvLayout(ResponseLayout):
         row_end = b",%b\r\n" % _join_cells(cells)
         return self._header, row_end, row_end
 
-    def _encode_entries(self, index: int, fields: Fields, flags: dict[str, list[str]]) -> None:
-        keys, ids = self._detectors.block_keys[index], self._detectors.block_ids[index]
-        flags = _group_flags(flags)
+    def _encode_entries(self, index: int, rows: list[int], fields: Fields) -> None:
+        keys, ids = self._detectors.select_rows(rows)
+        flags = _group_flags(self.block_flags[index])
         names, values = _build_table(fields, self._variant)
         columns = ["detector_id", "flags", *names, *self._TAG_COLUMNS, *self._speed_unit]
         self._header = b"%b\r\n" % _join_cells(columns)
@@ -249,9 +283,9 @@ class GeoJsonLayout(ResponseLayout):
     def build_frame(self, forecast: ServedForecast, tags: bytes) -> Frame:
         return tags + self.context + b'"type":"FeatureCollection","features":[', b",", b"]}"
 
-    def _encode_entries(self, index: int, fields: Fields, flags: dict[str, list[str]]) -> None:
-        keys, ids = self._detectors.block_keys[index], self._detectors.block_ids[index]
-        flags = _group_flags(flags)
+    def _encode_entries(self, index: int, rows: list[int], fields: Fields) -> None:
+        keys, ids = self._detectors.select_rows(rows)
+        flags = _group_flags(self.block_flags[index])
         names, values = _build_table(fields, self._variant)
         values_template = "".join(f',"{name}":%b' for name in names).encode() + b"}}"
         for key, detector_id, row in zip(keys, ids, _format_rows(values), strict=True):
@@ -272,7 +306,7 @@ def _select_entries(entries: dict[bytes, bytes], keys: Collection[bytes] | None)
     return itemgetter(*keys)(entries) if len(keys) > 1 else map(entries.__getitem__, keys)
 
 
-def _group_flags(ids_by_flag: dict[str, list[str]]) -> dict[str, list[str]]:
+def _group_flags(ids_by_flag: Flags) -> dict[str, list[str]]:
     """Return the flags of each detector id that has one."""
     flags_by_id: dict[str, list[str]] = {}
     for flag, detector_ids in ids_by_flag.items():
@@ -293,14 +327,14 @@ def _format_time(timestamp: int | None) -> str | None:
     return None if timestamp is None else strftime("%Y-%m-%dT%H:%M:%SZ", gmtime(timestamp))
 
 
-def _select_fields(block: Block, target: Quantity, variant: Variant) -> Fields:
+def _select_fields(blocks: list[Block], target: Quantity, variant: Variant) -> Fields:
     """Return the rounded [detector, horizon] values of the forecast and of each included field."""
-    forecast = block.get_array("values")
+    forecast = join_arrays(blocks, "values")
     assert forecast is not None
     arrays = {"forecast": forecast}
     for inclusion in variant.include:
         for name in INCLUDED_FIELDS[inclusion]:
-            values = forecast if name == target else block.get_array(name)
+            values = forecast if name == target else join_arrays(blocks, name)
             arrays[name] = np.full_like(forecast, np.nan) if values is None else values
     for name, values in arrays.items():
         if variant.horizons != HORIZONS_MIN:

@@ -1,0 +1,45 @@
+# What serving the national load costs
+
+## The profile
+This is one run of 4444bc7d on an otherwise idle Xeon VM, with `reference_load --national --site-cpus 0-15 --client-cpus 16-27 --start-cpus 0-31 --duration 90 --start-timeout 420`.
+It had no violation in 9 million responses, which confirms that [the earlier ones](national-load.md#null-forecasts-during-a-first-start) came from blocks that were still loading.
+It failed the service level with a p99 of 1.9 s, 0.6% errors and 19% of the neighbors used.
+
+| Cores, of 16 | |
+|---|---|
+| The servers of 399 sites, for 85,000 requests/s | 5.3 |
+| The hub's 9 servers, for 15,000 requests/s. A third of their time went to handshakes of clients that had timed out. | 2.4 |
+| The workers without requests, of which the hub's took 1.0 to 1.3 | 6.0 |
+| All processes and the kernel under load | 15.1 |
+
+In each minute's burst, the workers starved. A late hub then prepared the batches of all its blocks inside one step, its neighbors disconnected, and it never recovered.
+The benchmark also ran `site join` at 151 sites, for 6 s of CPU time each, because the hub's new detector had no forecast after 10 s.
+
+## Rejected: answering requests in batches
+**The guess** was that a request's cost is mostly the wake-up of a cold process. By arithmetic, a busy process that sleeps 2 ms between polls would have saved 2.5 of 7.7 cores.
+[The patch](experiments/serving/request_batching.patch) does that above a rate. These are two alternating rounds with 60 training sites on 2 cores, at 12,000 requests/s over HTTPS. The generator had its own core.
+
+| Sleep | µs per request: all sites | The busiest site, at 2,500 requests/s | p99, ms |
+|---|---|---|---|
+| None | 76, 74 | 56, 56 | 10.4, 2.1 |
+| 2 ms | 71, 74 | 47, 48 | 6.6, 2.3 |
+| 4 ms | 69, 73 | 41, 44 | 4.8, 4.8 |
+| One nginx per site | 70, 69 | | 4.6, 1.7 |
+
+Even in a batch of 10, a request costs over 40 µs, because the kernel's and OpenSSL's state of each connection is cold. A gain of 2 to 9% does not pay for 2 to 4 ms of latency.
+At this rate the servers cost 1.08 times as much as nginx, so **about 7 cores are the floor for 100,000 requests/s on this processor.**
+A first series showed nothing at all: its generator shared overloaded cores, and so sent in batches by itself.
+
+## Kept: rendering only the changed detectors
+A post of consecutive ids changes one or two detectors in nearly every block of a hub, and each server then rendered all of those blocks again, for 23 ms.
+A layout now compares the changed blocks with its own copy of the values, in one pass for the whole site, and renders only the rows that differ.
+The benchmark's synthetic worker used to change only 3 blocks per step, which had hidden the cost. It now scatters a post too.
+
+`busy_site --detectors 20000 --neighbors 150 --servers 2 clients --clients 5000 --rate 3750 --duration 20` is a quarter of the hub's load, on 2 cores of a busy machine:
+
+| | Cores | p99, ms | p99 for the whole site, ms |
+|---|---|---|---|
+| By block; one run | 0.54 | 14.5 | 63 |
+| By row; two runs | 0.46, 0.48 | 3.9, 4.7 | 13, 13 |
+
+One server instead of two took 0.39 cores with rendering by block, so each process has a fixed cost. A third of the rest is the system call that sends, and OpenSSL.
