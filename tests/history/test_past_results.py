@@ -12,7 +12,10 @@ from splitcast.history.baselines import (
     predict_typical,
     prepare_typical,
 )
+from splitcast.history.congestion import compute_free_flow_speeds
 from splitcast.history.history import History
+from splitcast.model.levels import summarize_window
+from splitcast.schema.arrays import average_present
 from splitcast.schema.readings import ReadingBlock
 from tests.history.support import DAY_S, HOUR_S, add_flows, create_parameters
 
@@ -55,3 +58,18 @@ def test_kept_typical_values_follow_every_change(interval_s, start):
         expected = predict_typical(copy_without_results(history), now)
         assert_allclose(predict_typical(history, now), expected, 1e-5)
     assert history.past_results
+
+
+@pytest.mark.parametrize("interval_s", [60, 900])
+def test_kept_levels_follow_every_change(interval_s):
+    random, now = np.random.default_rng(interval_s), SPRING_CHANGE
+    history = History(create_parameters(interval_s=interval_s, history_days=3), "abc")
+    flows = random.poisson(40, (4 * DAY_S // interval_s, 3)).astype(np.float32)
+    flows[:-2, 1] = flows[:, 2] = np.nan  # a sparse detector, and one without a reading
+    add_flows(history, now, flows)
+    for _ in range(100):
+        summary, samples = summarize_window(history, "flow"), history.sample_window("flow")
+        assert_allclose(summary.compute_means(), average_present(samples), 1e-5)
+        means, highs = summary.compute_levels()
+        assert np.array_equal(highs, np.fmax(compute_free_flow_speeds(samples), means))
+        now = change_randomly(history, now, random)

@@ -16,6 +16,7 @@ DETECTOR_IDS = "a", "b", "north/c", "7", "1.5", "flow", "NA", "total", "UTC", "2
 ODD_IDS = "x", "", " a", "c", "'a", 7, None
 ODD_TIMES = START + 7, NOW + 86_400, 5, "2024-02-30T08:00:00Z", "2024-03-14T08:00:00", "", None
 ODD_VALUES = None, None, -1, 1e7, 9999, 65535, 255, 1.24, 970, 0.0, 1e-7, "12", "x", True, -0.0
+ODD_VALUES += "0e0", "0e0", "9999e0"
 QUERIES = [
     *[{}, {"source_interval": "60"}] * 4,
     *({"source_interval": text} for text in ("20", "300")),

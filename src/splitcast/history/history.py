@@ -276,21 +276,23 @@ class History:
         The fixed times keep a statistic of them steady. A detector with under MIN_SAMPLE_COUNT
         also gets dense ones from the window's end. read_means replaces the method of that name.
         """
-        grid, newest = self.grid, (self.latest_timestamp or 0) + self.grid.interval_s
-
-        def read_samples(duration_s: int) -> Floats:
-            phases = np.arange(WINDOW_SAMPLE_COUNT) * duration_s // WINDOW_SAMPLE_COUNT
-            ages_s = np.append((newest - phases) % duration_s, np.arange(4) * grid.bin_s)
-            end_times = newest - ages_s // grid.interval_s * grid.interval_s
-            return (read_means or self.read_means)(end_times, quantity)
-
-        window_s = self.parameters.history_days * DAY_S
-        samples = read_samples(window_s)
+        read_means = read_means or self.read_means
+        samples = read_means(self.list_sample_times(), quantity)
         counts = (samples >= 0).sum(axis=0)
         if not (is_sparse := (counts > 0) & (counts < MIN_SAMPLE_COUNT)).any():
             return samples
-        dense = read_samples(window_s * MIN_SAMPLE_COUNT // WINDOW_SAMPLE_COUNT)
+        dense = read_means(self.list_sample_times(is_dense=True), quantity)
         return np.vstack([samples, np.where(is_sparse, dense, np.float32(np.nan))])
+
+    def list_sample_times(self, is_dense: bool = False) -> Integers:
+        """Return the end times of the samples of `sample_window`."""
+        grid, newest = self.grid, (self.latest_timestamp or 0) + self.grid.interval_s
+        duration_s = self.parameters.history_days * DAY_S
+        if is_dense:
+            duration_s = duration_s * MIN_SAMPLE_COUNT // WINDOW_SAMPLE_COUNT
+        phases = np.arange(WINDOW_SAMPLE_COUNT) * duration_s // WINDOW_SAMPLE_COUNT
+        ages_s = np.concatenate([(newest - phases) % duration_s, np.arange(4) * grid.bin_s])
+        return np.asarray(newest - ages_s // grid.interval_s * grid.interval_s)
 
     def read_actuals(self, end_times: Integers, detector_id: str | None = None) -> Floats:
         """Like read_means, but with past closures and events, and optionally of one detector."""

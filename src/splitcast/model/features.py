@@ -4,13 +4,16 @@ The profile here is a fixed average of the earlier days, and a deviation is a di
 `unit`s. The network learns a better profile from `day_features` and `day_values`.
 """
 
+import math
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
+from functools import cache, partial
 from itertools import accumulate
 
 import numpy as np
 
 from splitcast.history.congestion import CONGESTED_RATIO
+from splitcast.model.compiler.executor import CompiledFunction
 from splitcast.model.window import (
     COLUMN_COUNT,
     COVARIATE_LAGS,
@@ -22,7 +25,8 @@ from splitcast.model.window import (
     Levels,
     Window,
 )
-from splitcast.schema.arrays import Booleans, Floats, zero_missing
+from splitcast.schema.arrays import Booleans, Floats
+from splitcast.schema.quantities import Quantity
 from splitcast.schema.time_grid import LABEL_S, SATURDAY, SUNDAY
 
 # The encoder reads the features before "profile_shape".
@@ -61,6 +65,7 @@ FEATURE_LIMIT = 8.0
 CORRUPT_DAY_RATIO = 4.0  # to the median day; a day above it is ignored
 FULL_COVERAGE = 8.0  # which the days of a training row reach, like those of a forecast
 MIN_SHARED_COVERAGE = 0.5  # one earlier day of the same type
+MAX_UNPADDED_WIDTH, WIDTH_STEP = 64, 16  # in detectors
 TINY = np.float32(1e-20)
 
 
@@ -103,12 +108,12 @@ _SHAPE_POOLING = np.vstack(
         _RECENT[:1],
     ]
 )
-_EXPECTED_SHAPES = [4, 5, 8, 10]  # 30 and 60 minutes ahead; 6 bins ago; 2 to 5 hours ago
+_EXPECTED_SHAPES = np.array([4, 5, 8, 10])  # 30 and 60 minutes ahead; 6 bins, 2 to 5 hours ago
 _CONGESTION_COLUMNS = np.array([0, *LABEL_COLUMNS])
 _CURVATURE = np.diff(np.eye(NEAR_COUNT, dtype=np.float32), 2, axis=0) / NEAR_COUNT
 _HARMONICS = 2 * np.pi * np.arange(1, 4, dtype=np.float32)
-_EARLIER_LAGS = (COVARIATE_LAGS > 0).astype(np.float32)
-_FLAGGED_WEEKDAYS = np.array([0, SATURDAY - 1, SATURDAY, SUNDAY])
+_EARLIER_LAGS = (COVARIATE_LAGS[None] > 0).astype(np.float32)
+_FLAGGED_WEEKDAYS = np.array([0, SATURDAY - 1, SATURDAY, SUNDAY], np.float32)
 
 
 @dataclass(frozen=True, slots=True)
@@ -132,13 +137,74 @@ class Inputs:
 
 
 def build_inputs(window: Window, levels: Levels, block_count: int) -> Inputs:
-    """Overwrites `window.days`."""
-    means, highs = levels
-    row_count, _, detector_count = window.today.shape
-    is_present = window.today >= 0
-    today, valid = zero_missing(window.today), is_present.astype(np.float32)
-    days, days_valid, day_coverage = _screen_days(window.days, means)
-    same_weekday, same_type, priors = _compare_days(window)
+    """The compiled function gets one row at a time, so that its temporaries stay in the cache."""
+    grid, angles = window.grid, window.day_fractions[:, None] * _HARMONICS
+    function = _compile_inputs(window.quantity, grid.rows_per_bin, grid.bin_s)
+    waves = np.concatenate([np.sin(angles), np.cos(angles)], 1)
+    lags, weekdays = window.lags.astype(np.float32), window.weekdays.astype(np.float32)
+    covariates = {str(x): y for x, y in enumerate(window.covariates) if y is not None}
+    means, highs = map(_pad_columns, levels)
+    rows = [
+        function.run(
+            means,
+            highs,
+            lags,
+            *[_pad_columns(x[row, None]) for x in (window.today, window.labels, window.days)],
+            weekdays[row, None],
+            waves[row, None],
+            **{name: _pad_columns(item[row, None]) for name, item in covariates.items()},
+        )
+        for row in range(len(waves))
+    ]
+    if (width := window.today.shape[-1]) < len(means):
+        rows = [[item[..., :width] for item in row] for row in rows]
+    is_complete = len(rows) == 1 and width == len(means)
+    inputs = Inputs(*(rows[0] if is_complete else map(np.concatenate, zip(*rows, strict=True))))
+    # A holiday or a storm shows more clearly in the distances of a whole block.
+    by_block = inputs.day_features.reshape(*inputs.day_features.shape[:3], block_count, -1)
+    by_block[:, 12:] = np.add.reduce(by_block[:, 3:5], -1, keepdims=True) / by_block.shape[-1]
+    return inputs
+
+
+def _pad_columns(values: Floats) -> Floats:
+    """Each width costs a trace of 30 ms, and the blocks of a large site have 80 different ones."""
+    width = values.shape[-1]
+    if width <= MAX_UNPADDED_WIDTH or not width % WIDTH_STEP:
+        return values.astype(np.float32, copy=False)
+    padded = np.empty((*values.shape[:-1], width + -width % WIDTH_STEP), np.float32)
+    padded[..., :width], padded[..., width:] = values, 1
+    return padded
+
+
+@cache
+def _compile_inputs(quantity: Quantity, rows_per_bin: int, bin_s: int) -> CompiledFunction:
+    return CompiledFunction(partial(_trace_inputs, quantity, rows_per_bin, bin_s))
+
+
+def _trace_inputs(
+    quantity: Quantity,
+    rows_per_bin: int,
+    bin_s: int,
+    means: Floats,
+    highs: Floats,
+    lags: Floats,
+    readings: Floats,
+    labels: Floats,
+    days: Floats,
+    weekdays: Floats,
+    waves: Floats,
+    **covariates: Floats,
+) -> list[Floats]:
+    """Return the fields of `Inputs`. The arrays are those of `Levels` and `Window`.
+
+    `readings` is `Window.today`, and `waves` [B, 6] the harmonics of the time of day. The keys of
+    `covariates` are their indexes. No column of a result depends on another detector.
+    """
+    row_count, _, detector_count = readings.shape
+    is_present = readings >= 0
+    today, valid = np.fmax(readings, 0), is_present.astype(np.float32)
+    days, days_valid, day_coverage = _screen_days(days, means)
+    same_weekday, same_type, priors = _compare_days(weekdays, lags)
 
     # Where no earlier day has a reading, the profile is flat at today's newest readings.
     valid_shares = _TODAY_POOLING @ valid
@@ -151,29 +217,30 @@ def build_inputs(window: Window, levels: Levels, block_count: int) -> Inputs:
     shapes = _SHAPE_POOLING @ profile
     present_profile = shapes[:, -1:]
     level = 0.35 * (recent + present_profile) + 0.25 * shapes[:, 4:5] + 0.05 * means
-    counts = level * window.grid.rows_per_bin if window.quantity == "flow" else None
+    counts = level * rows_per_bin if quantity == "flow" else None
     unit = level * (RELATIVE_UNIT if counts is None else RELATIVE_UNIT + 0.5 / np.sqrt(counts + 1))
 
     deviations = (today - profile[:, :PAST_COUNT]) * valid / unit
     pooled = _TODAY_POOLING @ deviations / (valid_shares + 1e-4)
     near = deviations[:, :NEAR_COUNT]
-    slow_shares = 0.0
-    if window.quantity == "speed":
-        is_slow = days[:, _CONGESTION_COLUMNS] < CONGESTED_RATIO * highs
-        slow_days = weighting @ (is_slow * days_valid[:, _CONGESTION_COLUMNS])
-        slow_shares = slow_days[:, :, 0] / (coverage[:, _CONGESTION_COLUMNS] + 0.5)
+    features = np.zeros((row_count, FEATURE_COUNT, detector_count), np.float32, like=readings)
+    named = {name: features[:, span] for name, span in FEATURES.items()}
+    if quantity == "speed":
+        is_slow = days.take(_CONGESTION_COLUMNS, 1) < CONGESTED_RATIO * highs
+        slow_days = weighting @ (is_slow * days_valid.take(_CONGESTION_COLUMNS, 1))
+        slow_shares = slow_days[:, :, 0] / (coverage.take(_CONGESTION_COLUMNS, 1) + 0.5)
+        named["congested_days"][:] = 3 * np.sqrt(slow_shares)
     # A day's missing columns count as the profile's. From here on, only pooled columns are used.
-    days_valid -= 1  # three passes of arithmetic take a quarter of the time of a masked copy
+    days_valid -= 1
     days_valid *= profile[:, :, None]
     days -= days_valid
-    del days_valid  # the heap keeps its peak size, so the arrays below should reuse this memory
     day_deviations = _pool_days(_DAY_POOLING, days)
     day_deviations -= (_DAY_POOLING @ profile)[:, :, None]
     day_deviations *= 1 / unit[:, None]
     day_values = day_deviations[:, :DAY_VALUE_COUNT]
     day_spreads = np.abs(day_deviations[:, 2:6])
 
-    day_features = np.empty((row_count, DAY_FEATURE_COUNT, *days.shape[2:]), np.float32)
+    day_features = np.empty((row_count, DAY_FEATURE_COUNT, *days.shape[2:]), np.float32, like=days)
     overlap = day_coverage[:, 2:] * valid_shares[:, -5:, None]
     errors = day_deviations[:, DAY_VALUE_COUNT:] - pooled[:, -5:, None]
     errors *= overlap
@@ -185,14 +252,9 @@ def build_inputs(window: Window, levels: Levels, block_count: int) -> Inputs:
     day_features[:, 7] = overlap[:, 1]
     day_features[:, 8] = same_weekday[:, :, None]
     day_features[:, 9] = same_type[:, :, None]
-    day_features[:, 10] = np.log(window.lags)[:, None] - 2
-    day_features[:, 11] = 1
-    # A holiday or a storm shows more clearly in the distances of a whole block.
-    by_block = day_features.reshape(*day_features.shape[:3], block_count, -1)
-    by_block[:, 12:] = by_block[:, 3:5].mean(axis=-1, keepdims=True)
+    day_features[:, 10] = np.log(lags)[:, None] - 2
+    day_features[:, 11:] = 1  # `build_inputs` replaces the last two
 
-    features = np.zeros((row_count, FEATURE_COUNT, detector_count), np.float32)
-    named = {name: features[:, span] for name, span in FEATURES.items()}
     named["recent_deviation"][:] = pooled[:, :3]
     named["past_deviations"][:] = pooled[:, 3:15]
     named["extremes"][:, 0], named["extremes"][:, 1] = near.max(axis=1), near.min(axis=1)
@@ -200,42 +262,39 @@ def build_inputs(window: Window, levels: Levels, block_count: int) -> Inputs:
     curvature = _CURVATURE @ profile[:, :NEAR_COUNT]
     named["roughness"][:, 1:] = 3 * np.abs(curvature).sum(axis=1, keepdims=True) / unit
     named["spread"][:] = (weighting @ day_spreads)[:, :, 0] / (span_coverage + 1e-4)
-    for start, values in zip((0, 6), window.covariates, strict=True):
-        if values is not None:
-            named["covariates"][:, start : start + 6] = _describe_covariate(values)
-    named["missing"][:] = 1 - valid_shares[:, [3, 4, 15, 16]]
-    named["coverage"][:] = 2.2 - np.log1p(np.minimum(span_coverage, FULL_COVERAGE))
+    for index, values in covariates.items():
+        named["covariates"][:, 6 * int(index) :][:, :6] = _describe_covariate(values)
+    named["missing"][:] = 1 - valid_shares.take([3, 4, 15, 16], 1)
+    named["coverage"][:] = 2.2 - np.log(1 + np.minimum(span_coverage, FULL_COVERAGE))
     named["level"][:, :1] = np.log(level / means)
     named["level"][:, 1:2] = 2 * (recent / level - 1)
     highest, lowest = profile.max(axis=1), profile.min(axis=1)
     named["level"][:, 2] = (highest - present_profile[:, 0]) / (4 * unit[:, 0])
     if counts is not None:
         named["level"][:, 3:] = np.log(counts + 1) / 2 - 2.5
-    kind = 1, window.quantity == "speed", window.quantity == "occupancy"
-    named["kind"][:] = np.array([*kind, np.log(window.grid.bin_s / LABEL_S)])[:, None]
+    kind = 1, quantity == "speed", quantity == "occupancy", np.log(bin_s / LABEL_S)
+    named["kind"][:] = np.array(kind, np.float32)[:, None]
     future, changes = shapes[:, :3], shapes[:, :-1] - present_profile
     filled = np.where(is_present[:, :NEAR_COUNT], today[:, :NEAR_COUNT], recent)
     past = [filled[:, :1], recent, filled.min(axis=1)[:, None], present_profile, lowest[:, None]]
     ratios = np.minimum(np.concatenate([*past, future], 1) * (4 / highs) - 3.2, 2.5)
     named["ratios"][:], named["future_ratios"][:] = ratios[:, :-3], ratios[:, -3:]
-    named["congested_days"][:] = 3 * np.sqrt(slow_shares)
     named["profile_shape"][:] = changes / unit
-    angles = window.day_fractions[:, None] * _HARMONICS
-    calendar = [np.sin(angles), np.cos(angles), window.weekdays[:, :1] == _FLAGGED_WEEKDAYS]
-    named["calendar"][:] = np.hstack(calendar)[:, :, None]
+    calendar = [waves, weekdays[:, :1] == _FLAGGED_WEEKDAYS]
+    named["calendar"][:] = np.concatenate(calendar, 1)[:, :, None]
 
-    bases = np.empty((row_count, BASIS_COUNT, 3, detector_count), np.float32)
+    bases = np.empty((row_count, BASIS_COUNT, 3, detector_count), np.float32, like=readings)
     bases[:, 0] = 1
     bases[:, 1] = pooled[:, :3]
     bases[:, 2] = pooled[:, 3:4]
     bases[:, 3] = pooled[:, :1] * (future - present_profile) / (present_profile + unit)
     bases[:, 4] = (recent - future) / unit
     bases[:, 5] = (shapes[:, 3:6] - future) / unit
-    expected = changes[:, _EXPECTED_SHAPES]
-    has_label = window.labels >= 0
-    has_profile = span_coverage[:, [0, 2]].min(axis=1) >= MIN_SHARED_COVERAGE
+    expected = changes.take(_EXPECTED_SHAPES, 1)
+    has_label = labels >= 0
+    has_profile = span_coverage[:, :3:2].min(axis=1) >= MIN_SHARED_COVERAGE
     has_profile &= highest > 1.001 * lowest
-    return Inputs(
+    inputs = Inputs(
         features=compress_values(features),
         day_features=day_features,
         day_values=day_values,
@@ -246,18 +305,19 @@ def build_inputs(window: Window, levels: Levels, block_count: int) -> Inputs:
         recent=recent,
         expectations=compute_relative_changes(expected, present_profile, means),
         has_profile=has_profile,
-        has_reading=mark_readings(window),
-        targets=(np.fmax(window.labels, 0) - future) / unit * has_label,
+        has_reading=mark_readings(readings),
+        targets=(np.fmax(labels, 0) - future) / unit * has_label,
         has_label=has_label,
-        is_congested=window.labels < CONGESTED_RATIO * highs,
+        is_congested=labels < CONGESTED_RATIO * highs,
     )
+    return [getattr(inputs, field.name) for field in fields(inputs)]
 
 
-def mark_readings(window: Window) -> Booleans:
-    """Return `Inputs.has_reading`."""
+def mark_readings(today: Floats) -> Booleans:
+    """Return `Inputs.has_reading` of `Window.today`."""
     # A constant detector would not hide the others of its group, so it counts as inactive.
-    near_readings = window.today[:, :NEAR_COUNT]
-    is_varying = np.fmax.reduce(near_readings, 1) > np.fmin.reduce(near_readings, 1)
+    near_readings = today[:, :NEAR_COUNT]
+    is_varying = np.fmax.reduce(near_readings, axis=1) > np.fmin.reduce(near_readings, axis=1)
     return np.concatenate([is_varying[:, None], near_readings[:, :2] >= 0], 1)
 
 
@@ -289,29 +349,28 @@ def _screen_days(days: Floats, means: Floats) -> tuple[Floats, Floats, Floats]:
 
     A day far above the median day counts as missing, which bounds the influence of any one.
     """
-    valid = (days >= 0).astype(np.float32)
-    np.fmax(days, np.zeros(days.shape[2:], np.float32), out=days)
+    valid, days = (days >= 0).astype(np.float32), np.fmax(days, 0)
     coverage = _pool_days(_DAY_COVERAGE_POOLING, valid)
-    with np.errstate(invalid="ignore"):
-        day_means = _pool_days(_ALL, days)[:, 0] / coverage[:, 0]  # [B, K, D]
-    if (day_means > CORRUPT_DAY_RATIO * np.fmin.reduce(day_means, 1)[:, None] + means).any():
-        middle = np.isfinite(day_means).sum(axis=1, keepdims=True) // 2
-        medians = np.take_along_axis(np.sort(day_means, axis=1), middle, axis=1)
-        rows, lags, detectors = np.nonzero(day_means > CORRUPT_DAY_RATIO * medians + means)
-        for values in (days, valid, coverage):
-            values[rows, :, lags, detectors] = 0
+    day_means = _pool_days(_ALL, days) / coverage[:, :1]  # [B, 1, K, D]
+    # A day is above the limit of the median day if it is above those of most days.
+    limits = (CORRUPT_DAY_RATIO * day_means + means).transpose(0, 2, 1, 3)
+    exceeded_counts = (day_means > limits).astype(np.float32).sum(axis=1, keepdims=True)
+    day_counts = (day_means >= 0).astype(np.float32).sum(axis=2, keepdims=True)
+    factors = (2 * exceeded_counts <= day_counts).astype(np.float32)
+    for values in (days, valid, coverage):
+        values *= factors
     return days, valid, coverage
 
 
-def _compare_days(window: Window) -> tuple[Booleans, Booleans, Floats]:
-    """Return [B, K]: is the same weekday, is the same type of day, and the profile's weights."""
-    weekdays = window.weekdays
+def _compare_days(weekdays: Floats, lags: Floats) -> tuple[Floats, Floats, Floats]:
+    """Return [B, K]: 1 on the same weekday, 1 on the same day type, and the profile's weights."""
+    day_types = np.maximum(weekdays, SATURDAY - 1)
     same_weekday, same_type, same_weekend = (
-        kinds[:, 1:] == kinds[:, :1]
-        for kinds in (weekdays, np.maximum(weekdays, SATURDAY - 1), weekdays >= SATURDAY)
+        (kinds[:, 1:] == kinds[:, :1]).astype(np.float32)
+        for kinds in (weekdays, day_types, np.minimum(day_types, SATURDAY))
     )
-    weights = (0.01 + 0.2 * same_weekend + 0.8 * same_type + same_weekday) * 0.98**window.lags
-    return same_weekday, same_type, weights.astype(np.float32)
+    similarity = 0.01 + 0.2 * same_weekend + 0.8 * same_type + same_weekday
+    return same_weekday, same_type, similarity * np.exp(lags * math.log(0.98))
 
 
 def _pool_days(pooling: Floats, values: Floats) -> Floats:
@@ -322,9 +381,9 @@ def _pool_days(pooling: Floats, values: Floats) -> Floats:
 
 def _describe_covariate(values: Floats) -> Floats:
     """[B, column, lag, D] -> [B, 6, D]: today against the usual and the highest value."""
-    valid, values = values >= 0, zero_missing(values)
+    valid, values = values >= 0, np.fmax(values, 0)
     values *= 3 / (values.max(axis=(1, 2), keepdims=True) + TINY)
-    usual = (_EARLIER_LAGS @ values) / (_EARLIER_LAGS @ valid.astype(np.float32) + TINY)
+    usual = ((_EARLIER_LAGS @ values) / (_EARLIER_LAGS @ valid.astype(np.float32) + TINY))[:, :, 0]
     today, is_present = values[:, :5, 0], valid[:, :5, 0]
     differences = (today - usual[:, :5]) * (is_present & (usual[:, :5] > 0))
     described = [
@@ -333,4 +392,4 @@ def _describe_covariate(values: Floats) -> Floats:
         differences[:, 2:].sum(axis=1, keepdims=True),
         (usual[:, 5:] - usual[:, :1]) * (usual[:, 5:] * usual[:, :1] > 0),
     ]
-    return np.concatenate(described, axis=1)
+    return np.concatenate(described, 1)

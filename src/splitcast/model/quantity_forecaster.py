@@ -8,8 +8,10 @@ import numpy as np
 from splitcast.model import network
 from splitcast.model.blend import BlendWeights, MemberForecasts
 from splitcast.model.block_network import BlockInputs, BlockNetwork
+from splitcast.model.compiler.executor import CompiledFunction
 from splitcast.model.correlations import build_pairs
-from splitcast.model.network import Attention, Slots, Weights
+from splitcast.model.network import Attention, MemberInputs, Slots, Weights
+from splitcast.model.parameters import MEMBERS, Tensors, select_member
 from splitcast.schema.arrays import Floats
 from splitcast.schema.quantities import Quantity
 
@@ -42,9 +44,18 @@ class QuantityForecaster:
         self.cache_key = object()  # which, unlike this object, keeps no large array alive
 
     @cached_property
-    def _attention(self) -> list[Attention]:
+    def _tensors(self) -> Tensors:
+        """Each member's attention, and its other weights, under the member's name."""
         pairs = build_pairs(self._block.closeness, self._correlation_sums.astype(np.float32))
-        return [network.compute_attention(weights, pairs) for weights in self._weights]
+        return {
+            f"{member}.{name}": tensor
+            for member, weights in zip(MEMBERS, self._weights, strict=True)
+            for name, tensor in (
+                *(x for x in weights.items() if not x[0].startswith(("own_", "slot_"))),
+                *network.compute_attention(weights, pairs)._asdict().items(),
+            )
+            if tensor is not None
+        }
 
     def get_forecast(self, live: BlockInputs, embeddings: Floats) -> QuantityForecast:
         """`embeddings` [1, S, C] is from `arrange_slots`."""
@@ -57,35 +68,67 @@ class QuantityForecaster:
 
     def _compute_forecast(self, live: BlockInputs, embeddings: Floats) -> QuantityForecast:
         inputs, blend = live.quantities[self._quantity], self._blend
-        slots = Slots(network.mask_slots(embeddings, _ALL_ALLOWED)) if embeddings.any() else None
-        (frozen, frozen_state), (online, online_state) = (
-            network.forecast_values(weights, inputs.member_inputs, attention, slots)
-            for weights, attention in zip(self._weights, self._attention, strict=True)
+        rounding_limit = MAX_ROUNDED_COUNT if self._quantity == "flow" else 0
+        shares = blend.online_share, blend.congestion_share
+        values, lower, upper, congestion, members, sides, logits = _run_members(
+            embeddings,
+            inputs.profile,
+            inputs.unit,
+            blend.get_interval_scales(live.is_congested),
+            inputs.interval_factors,
+            np.array([*shares, live.reader.grid.rows_per_bin, rounding_limit], np.float32),
+            *inputs.member_inputs,
+            **self._tensors,
         )
-        sides = network.forecast_sides(self._weights[0], frozen_state)
-        outputs = np.hstack([frozen, online, sides])[0] * inputs.unit
-        outputs[:2] += inputs.profile
-        members, sides = outputs[:2], outputs[2:] * blend.get_interval_scales(live.is_congested)
-        values = np.fmax(members[0] + blend.online_share * (members[1] - members[0]), 0)
-        logits = congestion = None
-        if self._quantity == "flow":
-            # The absolute error of a count is lowest at its median, which is an integer.
-            rows_per_bin = live.reader.grid.rows_per_bin
-            counts = values * rows_per_bin
-            np.divide(np.rint(counts), rows_per_bin, values, where=counts < MAX_ROUNDED_COUNT)
-        elif self._quantity == "speed":
-            states = zip(self._weights, (frozen_state, online_state), strict=True)
-            logits = np.vstack([network.forecast_congestion(*item) for item in states])
-            blended = logits[0] + blend.congestion_share * (logits[1] - logits[0])
-            congestion = network.compute_probabilities(blended.T)
-        values = np.ascontiguousarray(values.T)
-        below, above = sides * inputs.interval_factors
-        return QuantityForecast(
-            values,
-            np.maximum(values - below.T, 0),
-            values + above.T,
-            congestion,
-            MemberForecasts(
-                live.origin, members, sides, live.is_congested, logits, live.congested_speeds
-            ),
+        is_speed = self._quantity == "speed"
+        forecasts = MemberForecasts(
+            live.origin,
+            members,
+            sides,
+            live.is_congested,
+            logits if is_speed else None,
+            live.congested_speeds,
         )
+        return QuantityForecast(values, lower, upper, congestion if is_speed else None, forecasts)
+
+
+def _trace_members(
+    embeddings: Floats,
+    profile: Floats,
+    unit: Floats,
+    interval_scales: Floats,
+    interval_factors: Floats,
+    scalars: Floats,
+    *member_inputs: Floats,
+    **tensors: Floats,
+) -> list[Floats]:
+    """All quantities share it, with and without neighbors, since each variant costs a trace."""
+    online_share, congestion_share, rows_per_bin, rounding_limit = scalars[:, None]
+    slots = Slots(network.mask_slots(embeddings, _ALL_ALLOWED)) if embeddings.size else None
+    deviations, logits = [], []
+    for member in MEMBERS:
+        weights = select_member(tensors, member)
+        attention = Attention(weights["own"], weights["slots"], weights.get("matches"))
+        inputs = MemberInputs(*member_inputs)
+        deviation, state = network.forecast_values(weights, inputs, attention, slots)
+        deviations.append(deviation)
+        logits.append(network.forecast_congestion(weights, state))
+        if member == "frozen":
+            sides = network.forecast_sides(weights, state)[0] * unit * interval_scales
+    members = np.concatenate(deviations, 1)[0] * unit + profile
+    values = np.fmax(members[0] + online_share * (members[1] - members[0]), 0)
+    # The absolute error of a count is lowest at its median, which is an integer.
+    counts = values * rows_per_bin
+    values = np.where(counts < rounding_limit, np.rint(counts) / rows_per_bin, values)
+    blended = logits[0][0] + congestion_share * (logits[1][0] - logits[0][0])
+    below, above = sides * interval_factors
+    served = (
+        values,
+        np.maximum(values - below, 0),
+        values + above,
+        network.compute_probabilities(blended),
+    )
+    return [*(item.mT for item in served), members, sides, np.concatenate(logits, 0)]
+
+
+_run_members = CompiledFunction(_trace_members).run

@@ -5,23 +5,16 @@ from dataclasses import replace
 import numpy as np
 
 from splitcast.history.baselines import read_rounded_means
-from splitcast.history.congestion import compute_free_flow_speeds
 from splitcast.history.history import History
 from splitcast.model.features import Inputs, build_inputs, mark_readings
+from splitcast.model.levels import summarize_samples, summarize_window
 from splitcast.model.window import (
     COVARIATE_LAGS,
     TRAINING_LAGS,
     Levels,
     read_window,
 )
-from splitcast.schema.arrays import (
-    Booleans,
-    Floats,
-    Integers,
-    average_present,
-    count_present,
-    zero_missing,
-)
+from splitcast.schema.arrays import Booleans, Floats, Integers, average_present
 from splitcast.schema.quantities import Quantity
 from splitcast.schema.time_grid import HOUR_S
 
@@ -92,9 +85,9 @@ class SampleReader:
             samples = np.vstack([samples, rounded.today[0]])
         elif not (samples[:, is_new] >= 0).any():
             return build_inputs(window, levels, 1)
-        means, highs = np.where(is_new, _summarize_samples(samples), levels)
+        means, highs = np.where(is_new, summarize_samples(samples).compute_levels(), levels)
         inputs = build_inputs(rounded, Levels(means, highs), 1)
-        return replace(inputs, has_reading=mark_readings(window))
+        return replace(inputs, has_reading=mark_readings(window.today))
 
     def read_training_inputs(
         self, origins: Integers, quantity: Quantity, hidden_s: Integers
@@ -105,10 +98,10 @@ class SampleReader:
         return build_inputs(window, self.get_levels(quantity), 1)
 
     def _compute_levels(self, quantity: Quantity) -> Levels:
-        samples = self.history.sample_window(quantity)
+        summary = summarize_window(self.history, quantity)
         if quantity == "flow":  # the levels have a floor, and a substitute for an unknown mean
-            self._mean_counts = average_present(samples)
-        return _summarize_samples(samples)
+            self._mean_counts = summary.compute_means()
+        return summary.compute_levels()
 
 
 class _RoundingSource:
@@ -137,10 +130,3 @@ class _RoundingSource:
         rounded = average_present(self.read_means(bin_times, quantity))
         means[is_replaced] = rounded[is_replaced[is_affected]]
         return means
-
-
-def _summarize_samples(samples: Floats) -> Levels:
-    totals, counts = zero_missing(samples).sum(axis=0), count_present(samples)
-    site_mean = max(float(totals.sum()) / max(float(counts.sum()), 1), 1e-3)
-    means = np.maximum((totals + 0.01 * site_mean) / (counts + 0.01), 0.02 * site_mean)
-    return Levels(means, np.fmax(compute_free_flow_speeds(samples), means))

@@ -6,7 +6,7 @@ another key, a local time or an unknown detector. That reader then gets the whol
 """
 
 import re
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from typing import IO, Annotated, NamedTuple
 
 import numpy as np
@@ -14,7 +14,7 @@ from msgspec import UNSET, DecodeError, Meta, Struct, UnsetType, json, structs
 
 from splitcast.ingest.samples.cells import encode_column
 from splitcast.ingest.samples.sample_set import ReadContext, SampleSet
-from splitcast.ingest.samples.samples import QUANTITIES, InputFacts, create_samples
+from splitcast.ingest.samples.samples import LITERAL_TEXTS, QUANTITIES, InputFacts, create_samples
 from splitcast.ingest.samples.source import SourceDescription
 from splitcast.ingest.samples.timestamps import INVALID_TIME
 from splitcast.schema.quantities import Quantity
@@ -34,7 +34,7 @@ _CSV_HEADER_PATTERN = re.compile(rb"timestamp,detector_id((?:,(?:flow|speed|occu
 # A point in a flow may be a thousands separator.
 _WHOLE_CELL, _DECIMAL_CELL = r",(\d{0,6})", r",(\d{1,6}(?:\.\d{1,20})?|)"
 
-_Value = Annotated[float, Meta(ge=0, le=1e6)] | UnsetType | None
+_Value = Annotated[float, Meta(ge=0, le=1e6)] | str | UnsetType | None
 
 
 class _Reading(Struct, forbid_unknown_fields=True, gc=False):
@@ -54,8 +54,10 @@ class _Table(NamedTuple):
     times: Sequence[str]
     detector_ids: Sequence[str]
     values: dict[Quantity, Sequence[float | None]]
+    literal_texts: Set[str] = frozenset()  # the keys of LITERAL_TEXTS among the cells
 
 
+_SPECIAL_CELLS: dict[object, float | None] = dict([(UNSET, None), *LITERAL_TEXTS.items()])
 _JSON_DECODER = json.Decoder(_Body)
 _FIELD_QUANTITIES: tuple[Quantity, ...] = "flow", "speed", "occupancy"  # of _Reading, in its order
 
@@ -83,7 +85,9 @@ def read_native(stream: IO[bytes], context: ReadContext, is_json: bool) -> Sampl
     quantities = tuple(name for name in QUANTITIES if name in table.values)
     columns = {"time": ["timestamp"], "detector": ["detector_id"]}
     columns |= {name: [name] for name in quantities}
-    sample_set = SampleSet(context, InputFacts(quantities=quantities, read_columns=columns))
+    literals = {LITERAL_TEXTS[text] for text in table.literal_texts}
+    facts = InputFacts(quantities=quantities, read_columns=columns, literal_values=literals)
+    sample_set = SampleSet(context, facts)
     if INVALID_TIME in sample_set.time_parser.parse_texts(times.texts)[0]:
         return None
     samples = create_samples(np.arange(table.first_row, table.first_row + len(table.times)))
@@ -101,12 +105,15 @@ def _decode_json(content: bytes) -> _Table | None:
     if not rows:
         return None
     times, detector_ids, *columns = zip(*map(structs.astuple, rows), strict=True)
-    values: dict[Quantity, Sequence[float | None]] = {
-        quantity: [None if cell is UNSET else cell for cell in cells] if count else cells
-        for quantity, cells in zip(_FIELD_QUANTITIES, columns, strict=True)
-        if (count := cells.count(UNSET)) < len(rows)
-    }
-    return _Table(0, list(map(str, times)), detector_ids, values)
+    values: dict[Quantity, Sequence[float | None]] = {}
+    texts: set[str] = set()
+    for quantity, cells in zip(_FIELD_QUANTITIES, columns, strict=True):
+        if cells.count(UNSET) < len(rows):
+            texts.update(filter(str.__instancecheck__, cells))
+            values[quantity] = list(map(_SPECIAL_CELLS.get, cells, cells))
+    if not texts <= LITERAL_TEXTS.keys():
+        return None
+    return _Table(0, list(map(str, times)), detector_ids, values, texts)
 
 
 def _decode_csv(content: bytes) -> _Table | None:
