@@ -30,7 +30,8 @@ from splitcast.errors import InputError
 
 LOG_DIRECTORY = "logs"
 POLL_PERIOD_S = 0.1
-MAINTENANCE_PERIOD_S = 2.0
+MIN_MAINTENANCE_PERIOD_S = 2.0
+MAX_SCAN_RATE = 50  # sites per second; each costs about 0.5 ms of CPU time
 READ_TIMEOUT_S = 1.0  # by which one stalled site directory delays the others
 MIN_RESTART_DELAY_S = 0.1
 MAX_RESTART_DELAY_S = 5.0  # also the uptime after which the delay is reset
@@ -103,8 +104,9 @@ class Supervisor:
                 self._directory / LOG_DIRECTORY,
             )
             # Files are accessed in other threads, so that a stalled disk delays no restart.
-            _start_periodic_task(self._scan_sites, MAINTENANCE_PERIOD_S, is_stop_requested)
-            _start_periodic_task(self._rotate_logs, MAINTENANCE_PERIOD_S, is_stop_requested)
+            period_s = max(MIN_MAINTENANCE_PERIOD_S, len(self._watchers) / MAX_SCAN_RATE)
+            _start_periodic_task(self._scan_sites, period_s, is_stop_requested)
+            _start_periodic_task(self._rotate_logs, period_s, is_stop_requested)
             self._start_due_sites()  # so that the first inventory has the pids
             writer = _start_periodic_task(self._write_inventory, POLL_PERIOD_S, is_stop_requested)
             while not is_stop_requested():
