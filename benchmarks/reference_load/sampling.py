@@ -58,6 +58,17 @@ def measure_pss_mb(site: Site) -> float:
     return pss_bytes / 1e6
 
 
+def describe_site_load(first: SiteSample, last: SiteSample) -> str:
+    duration_s = last.status.received_at - first.status.received_at
+    cores = (last.cpu_s - first.cpu_s) / duration_s
+    server_cores = (last.server_cpu_s - first.server_cpu_s) / duration_s
+    update_rate = (last.status.update_count - first.status.update_count) / duration_s
+    return (
+        f"{first.status.site_id}: {cores:.2f} cores, of which servers {server_cores:.2f}; "
+        f"{update_rate:.2f} updates/s"
+    )
+
+
 def summarize_samples(region: Region, before: list[SiteSample], after: list[SiteSample]) -> dict:
     pairs = list(zip(before, after, strict=True))
     durations_s, updates, gradients, peer_bytes = (

@@ -33,7 +33,7 @@ from benchmarks.reference_load.national.layout import (
     plan_requests,
 )
 from benchmarks.reference_load.national.traffic import NationalTraffic
-from benchmarks.reference_load.sampling import SiteSample
+from benchmarks.reference_load.sampling import SiteSample, describe_site_load
 from splitcast.region.manifest import Manifest
 from splitcast.schema.time_grid import DAY_S
 from verification.checks.findings import Finding
@@ -222,6 +222,9 @@ class NationalScenario(Scenario):
             **self._summarize_posts(site_ids),
             **self._summarize_changes(),
         }
+        for first, last in zip(before, after, strict=True):
+            if first.status.site_id in self._layout.large_site_ids:
+                self._notes.append(describe_site_load(first, last))
         return figures | {"notes": self._notes}
 
     def _report_minimum(self, label: str, values: dict[str, float]) -> float:
