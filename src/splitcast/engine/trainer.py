@@ -42,15 +42,22 @@ class TrainingStep(Struct, frozen=True):
     is_idle: bool = False  # the settings, and not an overload, left it without an update
 
 
-def _dequantize_batches(embeddings: NDArray[np.int8], *gradients: NDArray[np.int8]) -> list[Floats]:
-    """Return [neighbor, B, EMBEDDING_SIZE] for `embeddings` and for each of `gradients`."""
-    batches = [rows[None] for rows in (embeddings, *map(expand_gradients, gradients))]
-    return list(dequantize_rows(np.concatenate(batches, 0)))
+def _dequantize_batches(embeddings: NDArray[np.int8], gradients: NDArray[np.int8]) -> list[Floats]:
+    return [dequantize_rows(embeddings), dequantize_rows(expand_gradients(gradients))]
+
+
+def _quantize_batches(**batches: Floats) -> list[NDArray[np.int8]]:
+    return [
+        quantize_rows(values).take(GRADIENT_COLUMNS, -1)
+        if name == "gradients"
+        else quantize_rows(values)
+        for name, values in batches.items()
+    ]
 
 
 # Each converts the rows of all neighbors at once.
-_quantize = CompiledFunction(lambda *rows: [quantize_rows(np.concatenate(rows, 0))]).run
 _dequantize = CompiledFunction(_dequantize_batches).run
+_quantize = CompiledFunction(_quantize_batches).run
 
 
 class SplitTrainer:
@@ -87,36 +94,35 @@ class SplitTrainer:
         ]
         result = entry = None
         gradients_applied: list[tuple[str, int]] = []
-        values: list[Floats] = []
+        values: dict[str, Floats] = {}
         # An idle step still sends its embeddings, so the neighbors train as they would otherwise.
         if is_idle := self._model.is_idle_step(step) and not stash.has_shared_gradient():
             stash.take_gradients(step)  # other uses of their batches return further ones
         elif shedder.keeps_batch(step):
             result, gradients_applied = self._train_batch(step, origin, received)
-            values.append(result.gradients)
+            values["gradients"] = result.gradients
         stash.evict_entries(step)
         if shedder.keeps_batch(step + PIPELINE_DEPTH):
             entry = self._encode_batch(step + PIPELINE_DEPTH, origin)
             stash.entries[entry.step] = entry
-            values.append(entry.batch.embeddings)
+            values["embeddings"] = entry.batch.embeddings
         if not values:
             return TrainingStep(is_idle=is_idle)
-        [rows], count = _quantize(*values), len(received)
+        rows = _quantize(**values)
         if entry:
-            entry.rows = rows[len(rows) - count :].tobytes()
-        gradient_rows = rows[:count].take(GRADIENT_COLUMNS, -1).tobytes()
+            entry.rows = rows[-1].tobytes()
         if entry and shares_batches:
             self._share_batches(step, entry)
         if result is None:
             return TrainingStep(is_idle=is_idle)
-        returned = received, result.has_gradient.tolist(), gradient_rows
+        returned = received, result.has_gradient.tolist(), rows[0].tobytes()
         return TrainingStep(result.loss, gradients_applied, *returned, result.trained_blocks)
 
     def get_rows(self, entry: StashEntry) -> bytes:
         """Return the quantized embeddings of `entry` for all neighbors."""
         self._refresh_entry(entry)
         if not entry.rows:
-            entry.rows = _quantize(entry.batch.embeddings)[0].tobytes()
+            entry.rows = _quantize(embeddings=entry.batch.embeddings)[0].tobytes()
         return entry.rows
 
     def _share_batches(self, step: int, entry: StashEntry) -> None:
@@ -133,17 +139,19 @@ class SplitTrainer:
     ) -> tuple[TrainResult, list[tuple[str, int]]]:
         entry = self._stash.entries.get(step) or self._encode_batch(step, origin)
         self._refresh_entry(entry)
-        rows = [join_payloads([item.payload if item else None for item in received], BATCH_SIZE)]
+        rows = join_payloads([item.payload if item else None for item in received], BATCH_SIZE)
         returned = self._stash.take_gradients(step)
         gradients_applied: list[tuple[str, int]] = []
+        payloads: list[bytes | None] = []
         for item in returned:
             self._refresh_entry(item.entry)
             gradients_applied += [(neighbor_id, item.step) for neighbor_id in item.payloads]
-            rows.append(join_gradients([*map(item.payloads.get, self._neighbors)]))
-        embeddings, *gradients = _dequantize(*rows)
+            payloads += map(item.payloads.get, self._neighbors)
+        embeddings, gradients = _dequantize(rows, join_gradients(payloads))
+        count = len(received)
         weighted = [
-            (item.entry.batch, values, item.weight)
-            for item, values in zip(returned, gradients, strict=True)
+            (item.entry.batch, gradients[index * count : (index + 1) * count], item.weight)
+            for index, item in enumerate(returned)
         ]
         mask = self._align_rows(step, entry.origin, received)
         return self._model.train_batch(entry.batch, embeddings, mask, weighted), gradients_applied

@@ -12,13 +12,13 @@ from splitcast.model.block_schedule import BlockTurn
 from splitcast.model.config import ModelConfig
 from splitcast.model.correlations import CorrelationMeter, build_pairs
 from splitcast.model.network import Weights
-from splitcast.model.online_member import OnlineMember, Vectors
+from splitcast.model.online_member import OnlineMember, Received, Vectors
 from splitcast.model.optimizer import Optimizer
 from splitcast.model.quantity_forecaster import QuantityForecaster
 from splitcast.model.saved_state import BlockState, SavedQuantity, get_block_prefix
 from splitcast.model.trainable import SharedWeights, build_term_layout, create_initial_terms
 from splitcast.schema.array_updates import freeze_array
-from splitcast.schema.arrays import Booleans, Floats
+from splitcast.schema.arrays import Floats
 from splitcast.schema.quantities import Quantity
 
 # The correlations are a block's largest saved array. After the first changes of the serving
@@ -77,23 +77,21 @@ class BlockModel:
         self._replace_sums(state.correlation_sums)
         self._replace_forecaster(serving_weights)
 
-    def backpropagate_labels(
-        self, batch: BlockBatch, embeddings: Floats, mask: Booleans, turn: BlockTurn
-    ) -> tuple[float, Floats]:
-        """Add the weights' gradients. Return the errors' sum, and the embeddings' gradients."""
+    def backpropagate_labels(self, batch: BlockBatch, received: Received, turn: BlockTurn) -> float:
+        """Add the gradients of the weights and of the embeddings. Return the errors' sum."""
         shared = self._shared
         if self._member.pairs is None:
             sums = self._saved_sums.astype(np.float32)
             self._member.pairs = build_pairs(self.block.closeness, sums)
         vectors = Vectors(shared.weights, self._optimizer.weights, shared.gradient, self._gradient)
-        error_sum, gradients, slots = self._member.backpropagate_labels(
-            vectors, batch, embeddings, mask, turn.is_last_step
+        error_sum, slots = self._member.backpropagate_labels(
+            vectors, batch, received, turn.is_last_step
         )
         if turn.is_first_use:
             if self._correlations is None:
                 self._correlations = CorrelationMeter(self._saved_sums.astype(np.float32))
             self._correlations.add_rows(*batch.signals, slots)
-        return error_sum, gradients
+        return error_sum
 
     def apply_gradient(self, rate_fraction: float) -> None:
         self._optimizer.apply_gradient(self._gradient, [rate_fraction])

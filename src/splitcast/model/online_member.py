@@ -27,6 +27,14 @@ class Vectors(NamedTuple):
     term_gradient: Floats
 
 
+class Received(NamedTuple):
+    """From the neighbors to which a block attends."""
+
+    embeddings: Floats  # [neighbor, B, EMBEDDING_SIZE]
+    mask: Booleans  # [neighbor, B]
+    gradient: Floats  # of `embeddings`, to which a pass adds its own
+
+
 class OnlineMember:
     def __init__(
         self, shared_layout: ParameterLayout, term_layout: ParameterLayout, quantity_index: int
@@ -43,20 +51,19 @@ class OnlineMember:
         self._attention: list[Floats] = []  # the result of `_compute_attention`
 
     def backpropagate_labels(
-        self, vectors: Vectors, batch: BlockBatch, embeddings: Floats, mask: Booleans, is_last: bool
-    ) -> tuple[float, Floats, Floats]:
-        """Add the weights' gradients. `is_last`: the block rests after this batch.
+        self, vectors: Vectors, batch: BlockBatch, received: Received, is_last: bool
+    ) -> tuple[float, Floats]:
+        """Add the gradients. `is_last`: the block rests after this batch.
 
-        Return the summed error, the gradients of `embeddings`, and the result of `arrange_slots`.
+        Return the summed error, and the result of `arrange_slots`.
         """
         assert self.pairs is not None
         if not self._attention:
             self._attention, self._batch_count = self._compute_attention(*vectors, *self.pairs), 0
-        error_sum, embedding_gradient, slots = self._backpropagate_batch(
+        error_sum, slots = self._backpropagate_batch(
             *vectors,
             *self._attention,
-            embeddings,
-            mask,
+            *received,
             batch.uses_neighbors,
             batch.gradient_sources,
             batch.targets,
@@ -69,7 +76,7 @@ class OnlineMember:
         if self._batch_count == ATTENTION_INTERVAL or is_last:
             self._backpropagate_attention(*vectors, *self.pairs, *self._attention[2:])
             self._attention = []
-        return float(error_sum), embedding_gradient, slots
+        return float(error_sum), slots
 
 
 class _MemberPasses:
@@ -107,6 +114,7 @@ class _MemberPasses:
         slot_gradient: Floats,
         embeddings: Floats,
         mask: Booleans,
+        embedding_gradient: Floats,
         uses_neighbors: Booleans,
         sources: Floats,
         targets: Floats,
@@ -145,8 +153,8 @@ class _MemberPasses:
         )
         # The expectations have no weights, so only the live channels of present slots get any.
         live_gradient = channel_gradient[0, :LIVE_CHANNEL_COUNT] * channels[0, -1]
-        embedding_gradient = pack_live_channels(live_gradient.transpose(1, 0, 2))
-        return [(error_gradient * errors).sum(), embedding_gradient, arranged]
+        embedding_gradient += pack_live_channels(live_gradient.transpose(1, 0, 2))
+        return [(error_gradient * errors).sum(), arranged]
 
     def _create_views(self, shared: Floats, terms: Floats) -> Tensors:
         online = select_member(self._shared_layout.create_views(shared), "online")

@@ -10,10 +10,11 @@ from collections.abc import Sequence
 from functools import partial
 
 import numpy as np
+from numpy.typing import NDArray
 
-from splitcast.model.compiler.executor import CompiledFunction
+from splitcast.model.compiler.executor import CompiledFunction, allocate_aligned
 from splitcast.model.config import ModelConfig
-from splitcast.schema.array_updates import add_change, add_levels, freeze_array, round_change
+from splitcast.schema.array_updates import add_change, freeze_array, freeze_update, move_values
 from splitcast.schema.arrays import Floats
 
 MOMENTUM_DECAY = 0.9
@@ -22,8 +23,6 @@ EPSILON = 1e-7
 AVERAGE_WARM_UP = 8  # early on, the average spans the last eighth of the updates
 STRIDE = 16  # with it, the step of a site of 50 detectors fits one page of the step log
 GRADIENT_OFFSET = 1e-15  # keeps the moments of unused weights out of the slow subnormal range
-
-_round_change = CompiledFunction(round_change).run
 
 
 class Optimizer:
@@ -39,13 +38,11 @@ class Optimizer:
         """`phase` shifts the changes of the average, so that colocated sites' do not coincide."""
         self._phase = phase
         self._initial, self._spans, self._config = initial, spans, config
-        self._iterate, self._momentum, self._variance = (
-            np.empty(len(initial), np.float32) for _ in range(3)
+        self.weights, self._iterate, self._momentum, self._variance = (
+            allocate_aligned(len(initial), np.float32) for _ in range(4)
         )
         self._step_sizes = np.zeros(len(spans), np.float32)
-        self._move_iterate = CompiledFunction(partial(_move_iterate, spans)).run
-        self._weight_buffer = bytearray(self._iterate.nbytes)
-        self.weights = np.frombuffer(self._weight_buffer, np.float32)
+        self._update_vectors = CompiledFunction(partial(_update_vectors, spans)).run
         self.resume(initial, initial, 0)
 
     def resume(self, weights: Floats, average: Floats, update_count: int) -> None:
@@ -76,10 +73,20 @@ class Optimizer:
             rate = config.learning_rate * fraction
             self._step_sizes[index] = rate * math.sqrt(variance_total) / momentum_total
             self._rate_sums[index] += rate
-        self._move_iterate(
-            self._iterate, self._momentum, self._variance, gradient, self._step_sizes
+        start = self.update_count % STRIDE
+        window = slice(start, max(start, len(gradient) - (len(gradient) - start - 1) % STRIDE))
+        scale, levels = self._update_vectors(
+            self._iterate,
+            self._momentum,
+            self._variance,
+            gradient,
+            self._step_sizes,
+            self._iterate[window],
+            self.weights[window],
         )
-        self._follow_iterate()
+        self.saved_weights = freeze_update(
+            self.saved_weights, self.weights, start, STRIDE, scale, levels
+        )
         return (self.update_count + self._phase) % config.average_interval == 0
 
     def update_average(self, update_count: int) -> None:
@@ -93,24 +100,22 @@ class Optimizer:
         change = (1 - decay**config.average_interval) * (self._iterate - self.average)
         self.average = add_change(self.average, change)
 
-    def _follow_iterate(self) -> None:
-        start = self.update_count % STRIDE
-        change = self._iterate[start::STRIDE] - self.weights[start::STRIDE]
-        scale, levels = _round_change(change)
-        self.saved_weights = add_levels(
-            self.saved_weights, scale, levels, start, STRIDE, self._weight_buffer
-        )
 
-
-def _move_iterate(
+def _update_vectors(
     spans: Sequence[slice],
     iterate: Floats,
     momentum: Floats,
     variance: Floats,
     gradient: Floats,
     step_sizes: Floats,
-) -> list[Floats]:
-    """Make one step of Adam in place. `gradient` holds the intermediate results."""
+    iterate_window: Floats,
+    weight_window: Floats,
+) -> tuple[Floats, NDArray[np.int8]]:
+    """Make one step of Adam in place, and round every STRIDE-th weight of the window to it.
+
+    `gradient` holds the intermediate results. The windows extend from the first of those weights to
+    the last, so that all updates share two shapes.
+    """
     step = gradient
     step += GRADIENT_OFFSET
     momentum *= MOMENTUM_DECAY
@@ -124,4 +129,5 @@ def _move_iterate(
     for span, step_size in zip(spans, step_sizes, strict=True):
         np.multiply(step[span], step_size, out=step[span])
     iterate -= step
-    return []
+    weights = weight_window[::STRIDE]
+    return move_values(weights, iterate_window[::STRIDE] - weights)

@@ -10,9 +10,11 @@ from splitcast.history.site_history import SiteHistory
 from splitcast.model.batches import Batch
 from splitcast.model.block_model import BlockModel, SharedMember
 from splitcast.model.block_schedule import BlockSchedule
+from splitcast.model.compiler.executor import allocate_aligned
 from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import ServingWeights
 from splitcast.model.online_encoder import OnlineEncoder
+from splitcast.model.online_member import Received
 from splitcast.model.optimizer import Optimizer
 from splitcast.model.parameters import Tensors, select_member
 from splitcast.model.saved_state import (
@@ -88,7 +90,7 @@ class QuantityModel:
         )
         self._description = np.frombuffer(msgspec.json.encode(description), np.uint8)
         self._optimizer = Optimizer(shared.initial, shared.spans, config, phase)
-        self._gradient = np.zeros_like(shared.initial)
+        self._gradient = allocate_aligned(len(shared.initial), np.float32)
         self._encoder = OnlineEncoder(split_network, quantity, shared.layout)
         member = SharedMember(
             quantity,
@@ -234,11 +236,10 @@ class QuantityModel:
             samples = blocks.pop(index, None) if is_dropped else blocks.get(index)
             if samples is None or not samples.label_count:
                 continue
-            block_errors, block_gradients = self.blocks[index].backpropagate_labels(
-                samples, embeddings[neighbors], mask[neighbors], turn
-            )
-            gradients[neighbors] += block_gradients
-            error_sum, label_count = error_sum + block_errors, label_count + samples.label_count
+            received = Received(embeddings[neighbors], mask[neighbors], gradients[neighbors])
+            error_sum += self.blocks[index].backpropagate_labels(samples, received, turn)
+            gradients[neighbors] = received.gradient  # a copy, unless `neighbors` is a slice
+            label_count += samples.label_count
             block_ids.append(self.blocks[index].block.block_id)
             self._active_blocks.add(index)
         return TrainResult(error_sum / max(label_count, 1), gradients, has_gradient, (*block_ids,))

@@ -1,8 +1,8 @@
 """Immutable float32 arrays whose successive versions are defined by small records.
 
 An update adds `scale * level` to every `stride`-th value, with one signed byte per level. The model
-changes its weights only by `replay_update`, so the update is the exact difference, and a store or a
-replica needs nothing else. Replaying it takes one multiplication and one addition per value, which
+changes its weights only as `replay_update` does, so the update is the exact difference, and a store
+or a replica needs nothing else. That takes one multiplication and one addition per value, which
 IEEE 754 rounds alike on every CPU. journal/step-record.md compares the alternatives.
 """
 
@@ -33,48 +33,46 @@ def freeze_array(array: Floats) -> Floats:
     return np.ndarray(array.shape, array.dtype, array.tobytes())
 
 
-def round_change(change: Floats) -> tuple[Floats, NDArray[np.int8]]:
-    """Return a scale and levels, whose product is within half a level of `change`."""
+def move_values(values: Floats, change: Floats) -> tuple[Floats, NDArray[np.int8]]:
+    """Add `change`, rounded to 1/MAX_LEVEL of its largest magnitude. Return scale and levels."""
     scale = np.maximum(np.abs(change).max() / MAX_LEVEL, MIN_SCALE) if change.size else change.sum()
-    return scale, np.rint(change / scale).astype(np.int8)
+    levels = np.rint(change / scale).astype(np.int8)
+    _add_levels(values, scale, levels)
+    return scale, levels
+
+
+def freeze_update(
+    frozen: Floats, values: Floats, start: int, stride: int, scale: Floats, levels: NDArray[np.int8]
+) -> Floats:
+    """Return a copy of `values`, whose `[start::stride]` differs from `frozen` by `move_values`.
+
+    `frozen` is a result of this function or of `freeze_array`.
+    """
+    previous: object = frozen.base
+    assert isinstance(previous, bytes), "the array is not frozen"
+    data = _attach_update(
+        values.data, previous, _HEADER.pack(start, stride, scale) + levels.tobytes()
+    )
+    return np.ndarray(frozen.shape, np.float32, data)
 
 
 def add_change(frozen: Floats, change: Floats, start: int = 0, stride: int = 1) -> Floats:
     """Return the flat `frozen` with the rounded `change` added to `[start::stride]`."""
-    return add_levels(frozen, *round_change(change), start, stride)
+    values = frozen.copy()
+    scale, levels = move_values(values[start::stride], change.astype(np.float32, copy=False))
+    return freeze_update(frozen, values, start, stride, scale, levels)
 
 
-def add_levels(
-    frozen: Floats,
-    scale: Floats,
-    levels: NDArray[np.int8],
-    start: int,
-    stride: int,
-    buffer: bytearray | None = None,
-) -> Floats:
-    """`frozen` is a result of this function or `freeze_array`. See `apply_update` for `buffer`."""
-    previous: object = frozen.base
-    assert isinstance(previous, bytes), "the array is not frozen"
-    data = apply_update(previous, _HEADER.pack(start, stride, scale) + levels.tobytes(), buffer)
-    return np.ndarray(frozen.shape, np.float32, data)
-
-
-def apply_update(previous: bytes, update: bytes, buffer: bytearray | None = None) -> UpdatedBytes:
-    """`buffer` is the caller's copy of `previous`, if it has one. It is updated too."""
-    replay_update(buffer := buffer or bytearray(previous), update)
-    data = UpdatedBytes(buffer)
-    data.update, data.previous_checksum = update, get_checksum(previous)
-    data.checksum = xxhash.xxh3_64_digest(data)
-    return data
+def apply_update(previous: bytes, update: bytes) -> UpdatedBytes:
+    replay_update(buffer := bytearray(previous), update)
+    return _attach_update(memoryview(buffer), previous, update)
 
 
 def replay_update(buffer: bytearray, update: bytes) -> None:
     """Change `buffer` in place. Raise ValueError if `update` is for another size."""
     start, stride, scale = _HEADER.unpack_from(update)
     values = np.frombuffer(buffer, _VALUE_TYPE)[start::stride]
-    change = np.frombuffer(update, np.int8, -1, _HEADER.size).astype(np.float32)
-    change *= scale
-    values += change
+    _add_levels(values, scale, np.frombuffer(update, np.int8, -1, _HEADER.size))
 
 
 def find_update(previous: bytes, data: bytes) -> bytes | None:
@@ -86,3 +84,14 @@ def find_update(previous: bytes, data: bytes) -> bytes | None:
 
 def get_checksum(data: bytes) -> bytes:
     return data.checksum if isinstance(data, UpdatedBytes) else xxhash.xxh3_64_digest(data)
+
+
+def _add_levels(values: Floats, scale: Floats, levels: NDArray[np.int8]) -> None:
+    values += levels.astype(np.float32) * scale
+
+
+def _attach_update(content: memoryview, previous: bytes, update: bytes) -> UpdatedBytes:
+    data = UpdatedBytes(content)
+    data.update, data.previous_checksum = update, get_checksum(previous)
+    data.checksum = xxhash.xxh3_64_digest(data)
+    return data

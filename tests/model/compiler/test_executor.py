@@ -59,7 +59,7 @@ def run_random_program(seed, *inputs):
     generator, arrays = np.random.default_rng(seed), list(inputs)
     for _ in range(12):
         first, second = (arrays[i] for i in generator.integers(len(arrays), size=2))
-        match generator.integers(8):
+        match generator.integers(9):
             case 0:
                 first[...] = second
             case 1:
@@ -77,6 +77,8 @@ def run_random_program(seed, *inputs):
                 arrays.append(np.where(first > second[:1], first, 1))
             case 7:
                 first[2:] = first.take([3, 2], 0) * second[:2]
+            case 8:
+                first += np.eye(4, dtype=np.float32)[::-1] @ second
     return [arrays[i] for i in generator.integers(len(arrays), size=2)]
 
 

@@ -80,9 +80,14 @@ def run_random_program(seed, *inputs):
             case 2:
                 arrays.append(np.where(first > second, first - 1, second))
             case 3 | 4:
-                column_count = int(generator.choice([0, 1, 3, 5, 16, 19, 48, 50, 64, 70, 131]))
+                column_count = int(generator.choice([0, 1, 3, 5, 9, 16, 19, 48, 50, 64, 70, 131]))
                 matrices = select_view((len(first), first.shape[2], column_count))
-                arrays.append(np.minimum(np.abs(first @ matrices[: 1 if axis else None]), 60))
+                total = first @ matrices[: 1 if axis else None]
+                if generator.random() < 0.5:
+                    total += first @ matrices
+                if generator.random() < 0.5:
+                    total = first @ matrices + select_view(total.shape).copy() + total
+                arrays.append(np.minimum(np.abs(total), 60))
             case 5:
                 arrays.append(np.concatenate([first, first * -1, first], axis)[:3, :140, :140])
             case 6:

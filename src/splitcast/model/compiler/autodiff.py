@@ -142,7 +142,23 @@ def compute_gradients(
     seeds: Sequence[tuple[Floats, Floats]], inputs: Sequence[Floats]
 ) -> list[Floats | None]:
     """Given (output, gradient) pairs, return each watched input's gradient; None if unused."""
-    nodes = cast(Tensor, inputs[0]).tape.nodes
+    gradients = _propagate_seeds(seeds, {})
+    return [gradients[cast(Tensor, item).index] for item in inputs]
+
+
+def add_gradients(
+    seeds: Sequence[tuple[Floats, Floats]], inputs: Sequence[Floats], totals: Sequence[Floats]
+) -> None:
+    """Add each result of `compute_gradients` to its item of `totals`, as soon as it is known."""
+    indexes = (cast(Tensor, item).index for item in inputs)
+    _propagate_seeds(seeds, dict(zip(indexes, totals, strict=True)))
+
+
+def _propagate_seeds(
+    seeds: Sequence[tuple[Floats, Floats]], totals: dict[int, Floats]
+) -> list[Floats | None]:
+    """Return the gradients by node. Those of the nodes in `totals` are added there instead."""
+    nodes = cast(Tensor, seeds[0][0]).tape.nodes
     gradients: list[Floats | None] = [None] * len(nodes)
     for output, output_gradient in seeds:
         gradients[cast(Tensor, output).index] = output_gradient
@@ -152,17 +168,11 @@ def compute_gradients(
         gradients[index] = None
         for parent, pullback in nodes[index]:
             term, total = pullback(gradient), gradients[parent]
-            gradients[parent] = term if total is None else total + term
-    return [gradients[cast(Tensor, item).index] for item in inputs]
-
-
-def add_gradients(
-    seeds: Sequence[tuple[Floats, Floats]], inputs: Sequence[Floats], totals: Sequence[Floats]
-) -> None:
-    """Add each result of `compute_gradients` to its item of `totals`."""
-    for total, gradient in zip(totals, compute_gradients(seeds, inputs), strict=True):
-        if gradient is not None:
-            total += gradient
+            if parent in totals:
+                totals[parent] += term
+            else:
+                gradients[parent] = term if total is None else total + term
+    return gradients
 
 
 def _pull_back(

@@ -12,7 +12,8 @@ import sys
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
-from typing import Any
+from itertools import product
+from typing import Any, NamedTuple
 
 from llvmlite import binding, ir
 
@@ -35,6 +36,12 @@ INTEGER_INSTRUCTIONS = {
     "bitwise_or": "or_",
 }
 INTRINSICS = {"absolute": "fabs", "copysign": "copysign", "rint": "rint", "sqrt": "sqrt"}
+
+
+class Operand(NamedTuple):
+    pointer: Value
+    row_stride: Value
+    column_stride: Value
 
 
 class LoopBuilder(ir.IRBuilder):  # type: ignore[misc]
@@ -75,10 +82,8 @@ class LoopBuilder(ir.IRBuilder):  # type: ignore[misc]
     def call_intrinsic(self, name: str, *values: Value) -> Value:
         kind = values[0].type
         name = f"llvm.{name}.{'i64' if kind == WORD else f'v{kind.count}f32'}"
-        function = self.module.globals.get(name) or ir.Function(
-            self.module, ir.FunctionType(kind, [kind] * len(values)), name
-        )
-        return self.call(function, values)
+        function_type = ir.FunctionType(kind, [kind] * len(values))
+        return self.call(self.module.declare_intrinsic(name, fnty=function_type), values)
 
     def compute(self, operation: str, dtypes: Sequence[str], values: Sequence[Value]) -> Value:
         """Emit NumPy's `operation`. `dtypes` are those of the output, and then of `values`."""
@@ -194,11 +199,10 @@ def fill_vector(example: Value, number: float) -> Value:
     return example.type([example.type.element(number)] * example.type.count)
 
 
-def load_operands(builder: LoopBuilder, count: int) -> list[tuple[Value, Value, Value]]:
-    """Return the address, the row stride and the column stride of the first `count` operands."""
+def load_operands(builder: LoopBuilder, count: int) -> list[Operand]:
     instruction, *pointers = builder.function.args
     return [
-        (pointers[index], *builder.load_words(instruction, FIELD_COUNT * (index + 1) + 3, 2))
+        Operand(pointers[index], *builder.load_words(instruction, FIELD_COUNT * (index + 1) + 3, 2))
         for index in range(count)
     ]
 
@@ -241,16 +245,18 @@ def emit_elementwise(builder: LoopBuilder, operation: str, dtypes: list[str], la
 
 
 def emit_product(builder: LoopBuilder, vector_count: int, lanes: int) -> None:
-    """The parameter is the length of the sums. Each is added in order, whatever the tile's size.
+    """Compute `left @ right + addend`. The parameter is the length of the sums.
 
-    A tile that would exceed the output repeats the last row, and shifts its last vector back.
+    A tile that would exceed the output repeats its last row, and shifts its last vector back.
     """
     depth, _, row_count, column_count = builder.load_words(builder.function.args[0], 1, 4)
-    (output, output_stride, _), (left, *left_strides), (right, right_stride, _) = load_operands(
-        builder, 3
-    )
+    output, left, right, addend = load_operands(builder, 4)
     last_row, last_column = builder.sub(row_count, WORD(1)), builder.sub(column_count, WORD(lanes))
-    zeros = get_vector_type("f4", lanes)(None)
+
+    def locate_item(operand: Operand, row: Value, column: Value) -> Value:
+        pointer = builder.advance(operand.pointer, row, operand.row_stride)
+        return builder.advance(pointer, column, operand.column_stride)
+
     with (
         builder.repeat(WORD(0), column_count, vector_count * lanes) as first_column,
         builder.repeat(WORD(0), row_count, TILE_ROW_COUNT) as first_row,
@@ -261,29 +267,28 @@ def emit_product(builder: LoopBuilder, vector_count: int, lanes: int) -> None:
         ]
         columns = [builder.add(first_column, WORD(index * lanes)) for index in range(vector_count)]
         columns[-1] = builder.call_intrinsic("smin", columns[-1], last_column)
-        left_rows = [builder.advance(left, row, left_strides[0]) for row in rows]
-        right_columns = [builder.advance(right, column, WORD(4)) for column in columns]
+        output, right = (item._replace(column_stride=WORD(4)) for item in (output, right))
+        cells = list(product(rows, columns))
+        initial = [builder.load_vector(locate_item(addend, *x), "f4", lanes) for x in cells]
         entry = builder.block
         with builder.repeat(WORD(0), depth) as index:
-            partial_sums = [[builder.phi(zeros.type) for _ in columns] for _ in rows]
+            sums = [builder.phi(item.type) for item in initial]
+            # PREFETCH
             vectors = [
-                builder.load_vector(builder.advance(pointer, index, right_stride), "f4", lanes)
-                for pointer in right_columns
+                builder.load_vector(locate_item(right, index, x), "f4", lanes) for x in columns
             ]
-            results = []
-            for pointer, row, sums in zip(left_rows, rows, partial_sums, strict=True):
-                item = builder.load_vector(
-                    builder.advance(pointer, index, left_strides[1]), "f4", 1
-                )
+            results: list[Value] = []
+            for row in rows:
+                item = builder.load_vector(locate_item(left, row, index), "f4", 1)
                 factor = builder.broadcast(item, lanes)
-                for vector, column, total in zip(vectors, columns, sums, strict=True):
-                    result = builder.call_intrinsic("fmuladd", factor, vector, total)
-                    total.add_incoming(zeros, entry)
-                    total.add_incoming(result, builder.block)
-                    results.append((result, row, column))
-        for result, row, column in results:
-            pointer = builder.advance(builder.advance(output, row, output_stride), column, WORD(4))
-            builder.store(result, pointer, align=1)
+                for vector in vectors:
+                    total = sums[len(results)]
+                    results.append(builder.call_intrinsic("fmuladd", factor, vector, total))
+            for total, first, result in zip(sums, initial, results, strict=True):
+                total.add_incoming(first, entry)
+                total.add_incoming(result, builder.block)
+        for result, cell in zip(results, cells, strict=True):
+            builder.store(result, locate_item(output, *cell), align=1)
 
 
 def emit_transposition(builder: LoopBuilder, lanes: int) -> None:

@@ -7,21 +7,24 @@ journal/generated-loops.md has the gains.
 import threading
 from collections.abc import Callable, Sequence
 from functools import cache, partial
+from itertools import starmap
 from operator import attrgetter
+from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import DTypeLike
 
 from splitcast.model.compiler import plan
-from splitcast.model.compiler.instructions import InstructionEncoder, Location
+from splitcast.model.compiler.instructions import InstructionEncoder
 from splitcast.model.compiler.loops import Target, list_supported_targets
 from splitcast.model.compiler.machine_code import load_entry_point
-from splitcast.model.compiler.trace import Array, Trace, View, get_address
+from splitcast.model.compiler.trace import Array, Trace, get_address
+
+MAX_PROGRAM_COUNT = 1024  # per function. One takes 2 to 30 KB.
 
 _get_signature = attrgetter("shape", "dtype")
-_make_contiguous = partial(np.asarray, order="C")
 _get_encoder = cache(InstructionEncoder)
 _ANCHOR = np.zeros(1, np.uint8)  # the argument from whose address that of a constant is counted
-_ANCHOR_ADDRESS = get_address(_ANCHOR)
 _ITEMS_OFFSET = tuple.__basicsize__
 
 # The temporaries of all programs. No two run at the same time, and none keeps a value in it.
@@ -29,11 +32,21 @@ _workspace: Array = np.zeros(0, np.uint8)
 _workspace_lock = threading.Lock()
 
 
+class Program(NamedTuple):
+    """The instructions of a function for inputs of certain shapes and types."""
+
+    run_table: Callable[[int], None]  # takes the address of the arguments in a tuple
+    written_indexes: list[int]  # of the inputs
+    output_signatures: list[tuple[tuple[int, ...], DTypeLike]]
+    referenced_arrays: list[Array]  # the table and the constants
+
+
 class CompiledFunction:
     """`function` takes arrays, and returns a sequence of them. Each result of `run` is a new array.
 
-    It may write an input that is contiguous and overlaps no other. Every other array that it uses
-    must be constant. An operation without a loop in `loops` raises TypeError at the first run.
+    It may write a contiguous input. Two inputs may overlap, unless an operation that writes one
+    reads the other, or the product that it adds does. Every other array that `function` uses must
+    be constant. An operation without a loop in `loops` raises TypeError at the first run.
     """
 
     def __init__(
@@ -46,62 +59,54 @@ class CompiledFunction:
         inputs += (*named_inputs.values(),)
         program = self._programs.get(key := (*map(_get_signature, inputs), *named_inputs))
         if program is None:
-            function = partial(self._call_function, list(named_inputs))
-            program = self._programs[key] = Program(function, inputs, self._target)
-        return program.run(inputs)
+            if len(self._programs) >= MAX_PROGRAM_COUNT:
+                self._programs.clear()
+            program = self._programs[key] = self._build_program(inputs, list(named_inputs))
+        run_table, written_indexes, output_signatures, _ = program
+        for index in written_indexes:
+            if not inputs[index].flags.carray:
+                raise ValueError(f"input {index} is written, but read-only or not contiguous")
+        outputs = [*starmap(np.empty, output_signatures)]
+        arguments = (_ANCHOR, _workspace, *map(np.ascontiguousarray, inputs), *outputs)
+        run_table(id(arguments) + _ITEMS_OFFSET)
+        return outputs
 
-    def _call_function(self, names: list[str], *inputs: Array) -> Sequence[Array]:
-        count = len(inputs) - len(names)
-        return self._function(*inputs[:count], **dict(zip(names, inputs[count:], strict=True)))
-
-
-class Program:
-    """The instructions of a function for inputs with the shapes and types of `examples`."""
-
-    def __init__(
-        self, function: Callable[..., Sequence[Array]], examples: Sequence[Array], target: Target
-    ) -> None:
-        trace = Trace()
-        inputs = [trace.add_buffer(x.shape, x.dtype, index) for index, x in enumerate(examples)]
-        outputs = function(*inputs)
-        self._output_signatures = list(map(_get_signature, outputs))
-        for index, item in enumerate(outputs, len(inputs)):
-            trace.add_buffer(item.shape, item.dtype, index)[...] = item
-        calls = plan.remove_copies(plan.remove_unused_calls(trace.calls))
+    def _build_program(self, examples: Sequence[Array], names: list[str]) -> Program:
+        """`names` are those of the last `examples`."""
+        trace, count = Trace(), len(examples) - len(names)
+        inputs = [trace.add_buffer(item.shape, item.dtype, "input") for item in examples]
+        results = self._function(*inputs[:count], **dict(zip(names, inputs[count:], strict=True)))
+        outputs = [trace.add_buffer(item.shape, item.dtype, "output") for item in results]
+        for output, result in zip(outputs, results, strict=True):
+            output[...] = result
+        calls = plan.remove_copies(plan.fuse_additions(plan.remove_unused_calls(trace.calls)))
         spans = plan.allocate_temporaries(calls)
         _reserve_workspace(max((span.stop for span in spans.values()), default=0))
 
-        def locate_view(view: View) -> Location:
-            if view.buffer.is_constant:
-                return 0, view.buffer.address + view.offset - _ANCHOR_ADDRESS
-            if view.buffer.argument_index is None:
-                return 1, spans[view.buffer].start + view.offset
-            return 2 + view.buffer.argument_index, view.offset
-
-        encode_call = _get_encoder(target).encode_call
-        rows = [x for call in calls for x in encode_call(call, list(map(locate_view, call.views)))]
-        self._table = np.array(rows, np.int64)
-        self._run_table = partial(
-            load_entry_point(target), get_address(self._table), self._table.nbytes
+        constants = {x.buffer for call in calls for x in call.views if x.buffer.role == "constant"}
+        anchor_address = get_address(_ANCHOR)
+        locations = {buffer: (0, buffer.address - anchor_address) for buffer in constants}
+        locations |= {buffer: (1, span.start) for buffer, span in spans.items()}
+        locations |= {item.buffer: (index, 0) for index, item in enumerate(inputs + outputs, 2)}
+        table = _get_encoder(self._target).encode_calls(calls, locations)
+        written = {call.views[0].buffer for call in calls}
+        return Program(
+            partial(load_entry_point(self._target), get_address(table), table.nbytes),
+            [index for index, item in enumerate(inputs) if item.buffer in written],
+            list(map(_get_signature, outputs)),
+            [table, *(buffer.array for buffer in constants)],
         )
-        buffers = {view.buffer for call in calls for view in call.views}
-        self._constants = [buffer.array for buffer in buffers if buffer.is_constant]
-        written = {call.views[0].buffer.argument_index for call in calls}
-        self._written_indexes = [index for index in range(len(inputs)) if index in written]
 
-    def run(self, inputs: Sequence[Array]) -> list[Array]:
-        for index in self._written_indexes:
-            if not inputs[index].flags.carray:
-                raise ValueError(f"input {index} is written, but read-only or not contiguous")
-        outputs = [np.empty(shape, dtype) for shape, dtype in self._output_signatures]
-        arguments = (_ANCHOR, _workspace, *map(_make_contiguous, inputs), *outputs)
-        self._run_table(id(arguments) + _ITEMS_OFFSET)
-        return outputs
+
+def allocate_aligned(size: int, dtype: DTypeLike) -> Array:
+    """Return zeros that start at a cache line, so that no vector of a loop spans two lines."""
+    byte_count = size * np.dtype(dtype).itemsize
+    memory = np.zeros(byte_count + plan.ALIGNMENT, np.uint8)
+    return memory[-get_address(memory) % plan.ALIGNMENT :][:byte_count].view(dtype)
 
 
 def _reserve_workspace(size: int) -> None:
     global _workspace
     with _workspace_lock:
         if len(_workspace) < size:
-            memory = np.empty(size + plan.ALIGNMENT, np.uint8)
-            _workspace = memory[-get_address(memory) % plan.ALIGNMENT :]
+            _workspace = allocate_aligned(size, np.uint8)

@@ -5,12 +5,14 @@ parameter, and the numbers of matrices, rows and columns. Each of four operands 
 index of an array among the arguments of the run, an offset into it, and three strides, in bytes.
 """
 
-from collections.abc import Iterator, Sequence
-from itertools import product
+from collections.abc import Iterator, Mapping, Sequence
+from itertools import pairwise, product
 from operator import mul
 
+import numpy as np
+
 from splitcast.model.compiler.loops import Loop, Target
-from splitcast.model.compiler.trace import Call
+from splitcast.model.compiler.trace import Array, Buffer, Call
 
 INSTRUCTION_LENGTH = 25
 
@@ -23,7 +25,14 @@ class InstructionEncoder:
         self._target = target
         self._indexes = {loop: index for index, loop in enumerate(target.list_loops())}
 
-    def encode_call(self, call: Call, locations: Sequence[Location]) -> Iterator[list[int]]:
+    def encode_calls(self, calls: Sequence[Call], locations: Mapping[Buffer, Location]) -> Array:
+        rows: list[list[int]] = []
+        for call in calls:
+            views = ((*locations[view.buffer], view.offset) for view in call.views)
+            rows += self._encode_call(call, [(index, x + y) for index, x, y in views])
+        return np.array(rows, np.int64)
+
+    def _encode_call(self, call: Call, locations: Sequence[Location]) -> Iterator[list[int]]:
         """`locations` are those of `call.views`."""
         layouts = [view.layout for view in call.views]
         axes = list(
@@ -66,17 +75,23 @@ class InstructionEncoder:
     def _encode_product(
         self, axes: list[_Axis], depth: int, locations: Sequence[Location]
     ) -> Iterator[list[int]]:
-        """Cover the columns by tiles of the full width, and the rest by one narrower tile."""
+        """Cover the columns by tiles of the full width, and the rest by narrower ones.
+
+        Each has at least one whole vector, so that none writes the columns of another.
+        """
         *batch_axes, rows, (column_count, strides) = axes
         lane_count = self._select_lane_count(column_count)
         tile_width = lane_count * self._target.register_count // 8
-        split = column_count - column_count % tile_width
-        for start, size in (0, split), (split, column_count - split):
-            if size:
+        rest = column_count % tile_width
+        splits = [column_count - rest]
+        if 0 < rest < lane_count:
+            splits = [splits[0] - tile_width, splits[0] - lane_count]
+        for start, stop in pairwise([0, *splits, column_count]):
+            if size := stop - start:
                 loop = Loop("matmul", -(-min(size, tile_width) // lane_count), lane_count)
-                shifts = 4 * start, 0, 4 * start
+                shifts = start * strides[0], 0, start * strides[2], start * strides[3]
                 shifted = [(x, y + z) for (x, y), z in zip(locations, shifts, strict=True)]
-                part = [*_merge_axes(batch_axes, 3, 1), rows, (size, strides)]
+                part = [*_merge_axes(batch_axes, 4, 1), rows, (size, strides)]
                 yield from self._encode_stacks(loop, depth, part, shifted)
 
     def _encode_stacks(

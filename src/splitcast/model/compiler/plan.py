@@ -2,6 +2,8 @@
 
 from collections import defaultdict
 from collections.abc import Sequence
+from dataclasses import replace
+from itertools import pairwise
 
 from splitcast.model.compiler.trace import Buffer, Call, View
 
@@ -14,10 +16,31 @@ def remove_unused_calls(calls: Sequence[Call]) -> list[Call]:
     needed: set[Buffer] = set()
     selected = []
     for call in reversed(calls):
-        if (output := call.views[0].buffer) in needed or not output.is_temporary:
+        if (output := call.views[0].buffer) in needed or output.role != "temporary":
             needed.update(view.buffer for view in call.views)
             selected.append(call)
     return selected[::-1]
+
+
+def fuse_additions(calls: Sequence[Call]) -> list[Call]:
+    """Where a product is only added to an array, by the next call, make that array its addend."""
+    uses, fused = _list_uses(calls), list(calls[:1])
+    for previous, call in pairwise(calls):
+        product, *factors = previous.views[:3]
+        output, *terms = call.views
+        addends = [view for view in terms if view.buffer is not product.buffer]
+        if (
+            (previous.operation, call.operation, len(addends)) == ("matmul", "add", 1)
+            and len(uses[product.buffer]) == 2
+            and all(view.buffer is not output.buffer for view in factors)
+            and all(view.layout.flags.c_contiguous for view in call.views)
+            and output.layout.size == product.layout.size
+        ):
+            output, addend = (replace(x, layout=product.layout) for x in (output, *addends))
+            fused[-1] = Call("matmul", [output, *factors, addend])
+        else:
+            fused.append(call)
+    return fused
 
 
 def remove_copies(calls: Sequence[Call]) -> list[Call]:
@@ -40,7 +63,7 @@ def allocate_temporaries(calls: Sequence[Call]) -> dict[Buffer, range]:
     spans: dict[Buffer, range] = {}
     live: list[tuple[int, int, int]] = []  # the start, the stop and the index of the last use
     for buffer, uses in _list_uses(calls).items():
-        if buffer.is_temporary:
+        if buffer.role == "temporary":
             live = sorted(item for item in live if item[2] >= uses[0][0])
             start, size = 0, -(-buffer.array.nbytes // ALIGNMENT) * ALIGNMENT
             for other_start, other_stop, _ in live:
@@ -63,8 +86,9 @@ def _list_uses(calls: Sequence[Call]) -> dict[Buffer, list[_Use]]:
 def _can_replace(source: View, target: View, index: int, uses: dict[Buffer, list[_Use]]) -> bool:
     """Return whether `source` can live in `target`, to which call `index` copies it."""
     if not (
-        source.buffer.is_temporary
+        source.buffer.role == "temporary"
         and source.buffer is not target.buffer
+        and target.buffer.role != "input"  # which another input may overlap
         and source.layout.dtype == target.layout.dtype
         and source.layout.nbytes == source.buffer.array.nbytes
         and source.layout.flags.c_contiguous

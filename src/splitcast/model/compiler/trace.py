@@ -6,27 +6,24 @@ A traced array has a shape but no values, so code that depends on them fails whe
 import re
 from collections.abc import Iterator
 from dataclasses import dataclass
-from typing import Any, NamedTuple, cast
+from typing import Any, Literal, NamedTuple, cast
 
 import numpy as np
 from numpy.lib.mixins import NDArrayOperatorsMixin
 from numpy.typing import DTypeLike, NDArray
 
 Array = NDArray[Any]
+Role = Literal["input", "output", "constant", "temporary"]
 
 REDUCTION_WIDTH = 16  # a long row is first reduced to this many values, which takes vectors
+_ZERO = np.zeros(16, np.float32)[:1]  # a product's addend, of which its loop reads a whole vector
 
 
 @dataclass(slots=True, eq=False)
 class Buffer:
     array: Array  # uninitialized, unless it is a constant
     address: int
-    is_constant: bool  # every run reads `array` itself
-    argument_index: int | None = None  # among the inputs and outputs; None for a temporary
-
-    @property
-    def is_temporary(self) -> bool:
-        return not self.is_constant and self.argument_index is None
+    role: Role
 
 
 @dataclass(slots=True, eq=False)
@@ -47,10 +44,9 @@ class Trace:
         self.calls: list[Call] = []
         self._constants: dict[int, Buffer] = {}  # by the id of the array that owns the memory
 
-    def add_buffer(self, shape: Any, dtype: DTypeLike, index: int | None = None) -> "Traced":
-        """`index` is `Buffer.argument_index`."""
+    def add_buffer(self, shape: Any, dtype: DTypeLike, role: Role = "temporary") -> "Traced":
         array = np.empty(shape, dtype)
-        return Traced(array, Buffer(array, get_address(array), False, index), self)
+        return Traced(array, Buffer(array, get_address(array), role), self)
 
     def convert_operand(self, item: Any, dtype: DTypeLike | None = None) -> "Traced":
         if isinstance(item, Traced):
@@ -58,12 +54,12 @@ class Trace:
         array = np.asarray(item, dtype)
         owner = array.base if isinstance(array.base, np.ndarray) else array
         if id(owner) not in self._constants:
-            self._constants[id(owner)] = Buffer(owner, get_address(owner), True)
+            self._constants[id(owner)] = Buffer(owner, get_address(owner), "constant")
         return Traced(array, self._constants[id(owner)], self)
 
     def add_call(self, operation: str, output: "Traced", *inputs: "Traced") -> "Traced":
         """Record an elementwise operation. As in NumPy, `inputs` may overlap `output`."""
-        if output.buffer.is_constant or not output.layout.flags.writeable:
+        if output.buffer.role == "constant" or not output.layout.flags.writeable:
             raise TypeError(f"the output of {operation} is a constant or a broadcast array")
         items = [output]
         for item in inputs:
@@ -99,7 +95,7 @@ class Trace:
         if not first.size:
             result[...] = 0
         operands = (item.broadcast((*batch_shape, *item.shape[-2:])) for item in (first, second))
-        self.append_call("matmul", result, *operands)
+        self.append_call("matmul", result, *operands, self.convert_operand(_ZERO).broadcast(shape))
         return result
 
 
