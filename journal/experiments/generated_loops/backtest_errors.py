@@ -20,7 +20,9 @@ if __name__ == "__main__":
     sites = list(manifest.sites.items())[:site_count]
     manifest = restrict_manifest(manifest, {name: site.detectors for name, site in sites})
     schedule = build_schedule(dataset.row_count, "middle")
-    scores = run_backtest(Backtest(manifest, dataset, schedule, ModelConfig()), ["joint"], core_count=1)
+    scores = run_backtest(
+        Backtest(manifest, dataset, schedule, ModelConfig()), ["joint"], core_count=1
+    )
     names = "all", "feed_late", "feed_outage"
     errors = [f"{scores.sum_sites('joint', name).compute_mae().mean():.4f}" for name in names]
     print(os.environ["PYTHONPATH"], directory.name, seed, *errors, f"{sum(os.times()[:4]):.0f} s")

@@ -1,0 +1,84 @@
+import os
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from splitcast.model.compiler import machine_code
+from splitcast.model.compiler.loops import list_supported_targets
+from splitcast.model.compiler.machine_code import read_machine_code
+
+TARGET = list_supported_targets()[0]
+OTHER_TARGET = TARGET._replace(features="")
+
+
+@pytest.fixture
+def generated(monkeypatch, tmp_path):
+    """Each result of the generator, which is replaced by a fast one."""
+    results = []
+
+    def generate_code(script, request):
+        results.append(b"code %d" % len(results))
+        return results[-1]
+
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    monkeypatch.setattr(machine_code, "_generate_code", generate_code)
+    return results
+
+
+def test_sites_that_start_together_generate_the_code_once_per_processor(generated):
+    with ThreadPoolExecutor(8) as pool:
+        assert set(pool.map(read_machine_code, [TARGET] * 32)) == {b"code 0"}
+    assert read_machine_code(OTHER_TARGET) == b"code 1"
+    assert read_machine_code(TARGET) == b"code 0"
+
+
+@pytest.mark.parametrize(
+    "change", [lambda x: x[:-1], lambda x: x + b"\0", lambda x: x[:-1] + b"7", lambda x: b""]
+)
+def test_damaged_file_is_replaced(generated, tmp_path, change):
+    read_machine_code(TARGET)
+    [path] = tmp_path.glob("splitcast/*")
+    path.write_bytes(change(path.read_bytes()))
+    assert [read_machine_code(TARGET) for _ in range(2)] == [b"code 1"] * 2
+
+
+def test_file_for_another_processor_is_not_used_under_this_one_s_name(generated, tmp_path):
+    read_machine_code(TARGET)
+    [path] = tmp_path.glob("splitcast/*")
+    read_machine_code(OTHER_TARGET)
+    [other_path] = set(tmp_path.glob("splitcast/*")) - {path}
+    other_path.replace(path)
+    assert read_machine_code(TARGET) == b"code 2"
+
+
+@pytest.mark.parametrize("fault", ["mode", "owner", "symbolic link", "hard link"])
+def test_file_that_another_user_may_control_is_neither_used_nor_written(
+    generated, tmp_path, monkeypatch, fault
+):
+    read_machine_code(TARGET)
+    [path] = tmp_path.glob("splitcast/*")
+    content, other_id = path.read_bytes(), os.geteuid() + 1
+    if fault == "mode":
+        path.chmod(0o620)
+    elif fault == "owner":
+        monkeypatch.setattr(os, "geteuid", lambda: other_id)
+    else:
+        link = os.symlink if fault == "symbolic link" else os.link
+        link(path.rename(tmp_path / "other"), path)
+    assert read_machine_code(TARGET) == b"code 1"
+    assert path.read_bytes() == content
+
+
+def test_process_without_a_cache_or_a_c_compiler_runs_the_code_and_never_loads_llvm(tmp_path):
+    (tmp_path / "file").touch()
+    script = """
+import numpy as np
+from splitcast.model.compiler.executor import CompiledFunction
+print(CompiledFunction(lambda x: [x @ x]).run(np.ones((3, 3), np.float32))[0].sum())
+print("libllvmlite" in open("/proc/self/maps").read())
+"""
+    environment = os.environ | {"XDG_CACHE_HOME": str(tmp_path / "file"), "PATH": ""}
+    output = subprocess.check_output([sys.executable, "-c", script], env=environment, text=True)
+    assert output.split() == ["27.0", "False"]
