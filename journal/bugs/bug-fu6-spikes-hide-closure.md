@@ -1,6 +1,6 @@
 # FU6: Three spikes in an hour hide a real closure
 
-State: partly fixed
+State: fixed
 
 Found by the independent tester `forecast-last`, a model. FV8 remained with 254 instead of 255.
 
@@ -19,8 +19,11 @@ False closures in a wrong unit rose by at most 0.05 points, in 60 feeds.
 
 **Failed attempt.** With 6 due readings, the last row was 85%, but false closures rose by up to 1 point.
 
-**Open.** On a quiet road or at long intervals, an hour has too few readings. The detectors are then `stuck`, and for 6 hours
-`undecided` with an interval that reaches 0. The fix of CF8 stays: in 0.5.0, a common fault closed every road.
+**Second fix.** That count had two guessed constants, and failed on quiet roads and at long intervals. It is now a likelihood ratio test of the number of zeros against their usual
+rate, in windows of 15 minutes to 2 hours. Where that proves no closure, the flag `undecided` and an interval that reaches 0 now follow from the run of zeros, and not from the newest reading's cause.
+So a spike no longer removes them. A spike that is a plausible count still ends the closure, as traffic would.
 
-**Test.** tests/history/test_empty_intervals.py: `test_spikes_that_are_no_error_codes_hide_no_closure`, which failed without the fix.
-Expected to fail: `test_spikes_in_a_quarter_of_the_intervals_hide_no_closure`.
+**Wrong guess.** Without any condition on the cause, the first Sunday morning of a commuter road was `undecided`, since its flow is under 8% of a workday's.
+
+**Tests.** tests/history/test_empty_intervals.py: `test_spikes_that_are_no_error_codes_hide_no_closure`, `test_spikes_in_a_quarter_of_the_intervals_hide_no_closure` and
+`test_closure_with_spikes_stays_flagged_and_its_interval_reaches_zero`, which failed without the fixes.

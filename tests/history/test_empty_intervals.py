@@ -146,13 +146,24 @@ def test_flows_show_a_closure_after_missing_readings():
     assert site.history.get_detector_flags(site.now) == {"closed": list(site.ids[:4])}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FU6: spikes look like a wrong unit")
 def test_spikes_in_a_quarter_of_the_intervals_hide_no_closure():
     road = Road(interval_s=300, mean=4)
     for _ in range(4):
         road.feed(900, slice(4), value=0)
         road.feed(300, slice(4), value=254)
     assert road.get_flags().get("closed") == road.ids[:4]
+
+
+@pytest.mark.parametrize(("interval_s", "mean"), [(60, 0.6), (300, 0.3), (300, 4), (900, 4)])
+def test_closure_with_spikes_stays_flagged_and_its_interval_reaches_zero(interval_s, mean):
+    road, generator, is_flagged = Road(interval_s, mean=mean), np.random.default_rng(0), []
+    for _ in range(5 * HOUR_S // interval_s):
+        is_spike = generator.random() < min(4 * interval_s / HOUR_S, 0.4)
+        road.feed(interval_s, slice(4), value=2540 * is_spike)
+        flags = road.get_flags()
+        is_flagged.append("d1" in flags.get("closed", []) + flags.get("undecided", []))
+        assert not is_flagged[-1] or road.adjust_constant(5).lower[1].max() == 0
+    assert all(is_flagged[is_flagged.index(True) :])
 
 
 def test_spikes_that_are_no_error_codes_hide_no_closure():

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from splitcast.history.history import History
-from tests.history.support import DAY_S, HOUR_S, MONDAY, NOON
+from tests.history.support import DAY_S, HOUR_S, MONDAY, NOON, adjust_constant
 from tests.history.test_disruptions import Region
 from tests.history.test_shift_evidence import Feed, compute_commuter_rates
 
@@ -59,10 +59,6 @@ def test_new_site_in_a_jam_forecasts_congestion():
     assert region.predict().congestion[:, 0].mean() > 0.5
 
 
-def mark_known_issue(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 @pytest.mark.parametrize("age_s", [6 * HOUR_S, 3 * DAY_S])
 def test_single_detector_at_a_third_of_its_flow_is_flagged(age_s):
     onset = MONDAY + 21 * DAY_S + 6 * HOUR_S
@@ -71,17 +67,23 @@ def test_single_detector_at_a_third_of_its_flow_is_flagged(age_s):
     assert feed.compute_flags()
 
 
-@mark_known_issue("GS5: the envelope needs 7 days")
 def test_single_detector_that_doubles_in_its_first_week_is_flagged():
     feed = Feed(MONDAY, MONDAY + 12 * DAY_S, interval_s=900)
     feed.flow[feed.select_rows(MONDAY + 5 * DAY_S), 0] *= 2
     assert feed.compute_flags()
 
 
-@mark_known_issue("FS7: in the jam, the wrong speeds are inside the envelope")
 def test_wrong_unit_of_speeds_is_flagged_in_the_jam_in_which_it_begins():
     feed = Feed(MONDAY, NOON + 6 * HOUR_S, target="speed")
     factors = np.interp(np.abs(feed.times - NOON), [2 * HOUR_S, 4 * HOUR_S], [0.5, 1])
     feed.speed[:, :12] *= factors[:, None]
     feed.speed[feed.select_rows(NOON)] *= 1.609
     assert feed.compute_flagged_share(NOON) == 1
+
+
+def test_interval_of_a_jam_in_a_wrong_unit_covers_both_speeds():
+    feed = Feed(MONDAY, NOON + HOUR_S, target="speed")
+    feed.speed[:, :12] *= np.interp(NOON - feed.times, [2 * HOUR_S, 4 * HOUR_S], [0.5, 1])[:, None]
+    feed.speed[feed.select_rows(NOON)] *= 1.609
+    served = adjust_constant(feed.load_history(), feed.end, 80).estimates
+    assert served.lower[:12].max() < 50 < 80 < served.upper[:12].min()

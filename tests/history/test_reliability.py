@@ -99,6 +99,19 @@ def test_interval_of_a_doubted_detector_covers_both_outcomes(is_faulty):
     assert served.lower[3, 0] == served.upper[3, 0]
 
 
+@pytest.mark.parametrize("is_faulty", [False, True])
+def test_both_of_two_swapped_detectors_are_flagged(is_faulty):
+    """Their speeds and occupancies are swapped too, and the swap begins in a gap of the feed."""
+    fleet = Fleet(is_faulty)
+    fleet.scale_readings(5, 0.2, MONDAY)
+    fleet.values["occupancy"] = fleet.values["flow"] / fleet.values["speed"] / 40
+    for values in fleet.values.values():
+        values[fleet.times >= ONSET, 2:6:3] = values[fleet.times >= ONSET, 5:1:-3]
+        values[np.abs(fleet.times - ONSET) <= 600, 5] = np.nan
+    flags = fleet.load_history().get_detector_flags(END)
+    assert {*flags.get("undecided", ()), *flags.get("implausible", ())} == {"d2", "d5"}
+
+
 def test_queue_in_a_faulty_fleet_is_followed():
     fleet = Fleet(is_faulty=True)
     for column, delay_s in zip((5, 4, 3, 2), range(0, 2400, 600), strict=True):

@@ -20,6 +20,7 @@ from splitcast.history.baselines import (
 )
 from splitcast.history.feed_health import Disruption, FeedHealth
 from splitcast.history.history import History
+from splitcast.history.screening.evidence import SPEED_FACTORS
 from splitcast.history.screening.occupancy import STANDSTILL_OCCUPANCY
 from splitcast.schema.arrays import (
     Booleans,
@@ -156,7 +157,9 @@ def _compute_deviation_bounds(history: History, health: FeedHealth) -> tuple[Flo
     end_times = health.readings_end - grid.bin_s * np.arange(2)
     recent = average_present(read_rounded_means(history, end_times, target))[:, None]
     noise = round_geometrically(health.noise, NOISE_RESOLUTION)[:, None]
-    lower = _compute_bounds(np.fmin(low, recent), noise, target)[0]
+    # The speed of a jam may be in a wrong unit without being too high.
+    lowest = recent / np.float32(SPEED_FACTORS[0] if target == "speed" else 1)
+    lower = _compute_bounds(np.fmin(low, lowest), noise, target)[0]
     upper = _compute_bounds(np.fmax(high, recent), noise, target)[1]
     return lower.astype(np.float32), upper.astype(np.float32)
 

@@ -13,7 +13,7 @@ from splitcast.history.ring import NO_ROW
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.causes import Cause, Causes
 from splitcast.history.screening.occupancy import find_undecided_columns
-from splitcast.history.screening.rules import UNKNOWN_NOISE
+from splitcast.history.screening.rules import STOPPED_EVIDENCE, UNKNOWN_NOISE
 from splitcast.history.screening.shifts import Shift
 from splitcast.history.screening.speeds import count_stuck_rows, find_steady_queues
 from splitcast.schema.arrays import Booleans, Floats, Integers
@@ -27,6 +27,8 @@ MIN_SHIFT_DURATION_S = 1800  # for which a majority that is now silent must have
 MIN_TRAFFIC_SHARE = 1 / 3  # of a detector's low reference at the shift's level, to show it
 # After this time, an undeclared stop of one detector counts as its failure.
 UNDECIDED_ZEROS_S = 6 * HOUR_S
+# A masked reading can make a closure doubtful, but does not end its run of zeros.
+IS_STOP_CAUSE = np.isin(list(Cause), (Cause.DEAD, Cause.CLOSED, Cause.EXCESS, Cause.STUCK))
 
 
 class Disruption(NamedTuple):
@@ -63,9 +65,11 @@ class FeedHealth:
         # A constant that is usual for its detector is not masked, but still deserves a look.
         is_constant = (run[0] > 0) & (run == run[0]).all(axis=0)
         observed_days = readings.get_observed_days()
+        is_stopped = IS_STOP_CAUSE[newest] & (screener.state.zero_evidence >= STOPPED_EVIDENCE)
+        is_stopped &= screener.state.closed_rows == NO_ROW
         is_dead = newest == Cause.DEAD
         stop_ages_s = origin - screener.state.stop_times
-        self.may_be_closed: Booleans = is_dead & (stop_ages_s < UNDECIDED_ZEROS_S)
+        self.may_be_closed: Booleans = is_stopped & (stop_ages_s < UNDECIDED_ZEROS_S)
         # [D] An occupancy is followed, although a fault would send the same.
         self.may_be_too_high = np.zeros_like(is_dead)
         if readings.target == "occupancy" and (reference := screener.state.reference):

@@ -12,6 +12,7 @@ evidence    what the counts and the other quantities say about a shift
 speeds      per detector: empty intervals, and faults of speeds beside another target
 closures    which runs of zeros are a closed road
 envelope    per detector: the frozen range of its hourly means, which only flags
+daily_levels  per detector: the same for its daily mean, beside those of the site
 screener    applies them in order, and resumes from checkpoints after a late reading
 carryover   what expired readings have taught, and when it is dropped
 """

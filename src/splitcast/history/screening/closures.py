@@ -14,6 +14,9 @@ from splitcast.schema.arrays import Booleans, Floats, Integers, compute_quantile
 MAX_NEARBY_DETECTORS = 16
 MAX_STOP_LAG_S = 1200
 DUE_DAYS, DUE_QUANTILE = 14, 0.2  # the quantile is a weekend's count, and ignores 3 closed days
+ZERO_WINDOW_HOURS = (0.25, 0.5, 1, 2)
+MIN_ZERO_RATE = 0.02  # since a few days cannot show a lower one
+MIN_ZERO_NATS = 14.0  # a chance of about one in a million
 BLOCKED_OCCUPANCY = 0.5  # as a fraction: vehicles stand on the loop
 
 
@@ -84,6 +87,25 @@ def find_closures(traffic: Traffic, nearby: Integers) -> Booleans:
     required_counts = np.where(is_stopped, 1, np.maximum(2, flowing))
     is_closed[rows, columns] |= count_nearby(is_closed) >= required_counts
     return is_closed
+
+
+def find_frequent_zeros(readings: Ring, start: int, zero_rates: Floats, hour_rows: int) -> Booleans:
+    """Return [row, D] from start: the last rows have too many zeros for traffic in any unit.
+
+    A unit does not change the usual zero_rates [row, D]. So this is a likelihood ratio test of
+    the number of zeros, in each of several windows.
+    """
+    lengths = sorted({max(round(hours * hour_rows), 1) for hours in ZERO_WINDOW_HOURS})
+    values = readings.read_rows(range(start - lengths[-1], start + len(zero_rates)))
+    totals = np.stack([values == 0, values > 0]).cumsum(axis=1, dtype=np.float32)
+    rates = np.stack([zero_rates, 1 - zero_rates]).clip(MIN_ZERO_RATE)
+    is_frequent = np.zeros(zero_rates.shape, np.bool_)
+    for length in lengths:
+        counts = totals[:, lengths[-1] :] - totals[:, lengths[-1] - length : -length]
+        expected = np.maximum(rates * counts.sum(axis=0), MIN_ZERO_RATE)
+        nats = (counts * np.log(np.maximum(counts, 1) / expected)).sum(axis=0)
+        is_frequent |= (counts[0] > expected[0]) & (nats > MIN_ZERO_NATS)
+    return is_frequent
 
 
 def estimate_due_counts(flows: Ring, rows: Integers, day_rows: int) -> Floats:

@@ -37,12 +37,15 @@ class Envelope(NamedTuple):
     low: Floats  # [2, hour, D] float16, NaN without a day
     high: Floats
     day_counts: NDArray[np.uint8]  # [2, hour, D]
+    level_ranges: Floats  # [2, day type, 2, D] the lowest and the highest daily level, or NaN
+    level_day_counts: NDArray[np.uint8]  # [2, day type, D]
     # The others are [2, D]. Times are Unix seconds, and 0 if there is none.
     learning_starts: Integers
     deviation_starts: Integers
     deviation_ends: Integers  # a day after the last hour outside the envelope
     low_counts: Integers  # consecutive checks under the lower limit
     masked_counts: Integers  # consecutive checks above the upper limit, of masked readings
+    outside_day_counts: Integers  # consecutive days outside level_ranges
 
     def select_columns(self, sources: Integers, speed_sources: Integers) -> "Envelope":
         """Return the envelope of the detectors in the columns `sources`. -1 is a new one."""
@@ -59,12 +62,13 @@ class Envelope(NamedTuple):
         return self.select_columns(*sources)
 
     def clear_deviations(self) -> "Envelope":
-        return Envelope(*self[:4], *create_envelope(self.low.shape[-1])[4:])
+        return Envelope(*self[:6], *create_envelope(self.low.shape[-1])[6:])
 
     def learn_day(self, means: Floats, start_time: int) -> "Envelope":
         """Add the hourly means [2, hour, D] of the day from start_time, unless it deviates."""
         is_learned = (means >= 0) & (self.day_counts < MAX_DAY_COUNT)
-        is_learned &= (self.deviation_ends <= start_time)[:, None]
+        is_inside = (self.deviation_ends <= start_time) & (self.outside_day_counts == 0)
+        is_learned &= is_inside[:, None]
         if not is_learned.any():
             return self
         means = np.where(is_learned, np.minimum(means, MAX_FLOAT16), np.nan).astype(np.float16)
@@ -87,7 +91,14 @@ class Envelope(NamedTuple):
 def create_envelope(width: int) -> Envelope:
     unknown = np.full((2, HOURS, width), np.nan, np.float16)
     zeros = np.zeros((2, width), np.int64)
-    return Envelope(unknown, unknown, np.zeros(unknown.shape, np.uint8), *[zeros] * 5)
+    return Envelope(
+        unknown,
+        unknown,
+        np.zeros(unknown.shape, np.uint8),
+        np.full((2, 2, 2, width), np.nan, np.float32),
+        np.zeros((2, 2, width), np.uint8),
+        *[zeros] * 6,
+    )
 
 
 class EnvelopeChecker:
@@ -120,13 +131,20 @@ class EnvelopeChecker:
         masked_counts = _count_runs(is_high & is_masked, is_known, envelope.masked_counts[index])
         is_outside = is_high & (~is_masked | (masked_counts > MAX_MASKED_HOURS * self._check_count))
         is_outside |= is_low & (low_counts >= HOURS * self._check_count)
+        if self._quantity == "speed" and is_high.any():
+            earlier = range(span.start - self._hour_rows, span.stop - self._hour_rows)
+            earlier_values = readings.read_rows(earlier).astype(np.float32, copy=False)
+            earlier_means, _, _ = self._average_hours(earlier_values, causes.read_rows(earlier))
+            has_risen = _find_shared_rises(means, earlier_means, is_high)
+            is_outside |= has_risen & ~is_masked & (upper > 0)
         starts, ends = envelope.deviation_starts.copy(), envelope.deviation_ends.copy()
         for check in np.flatnonzero(is_outside.any(axis=1)):
             time, is_selected = end_times[check], is_outside[check]
             # A confirmation from this start must not accept a masked reading.
             first_times = time - np.where(is_low[check], DAY_S, HOUR_S * ~is_masked[check])
             is_new = is_selected & ((ends[index] < time) | is_masked[check])
-            starts[index, is_new], ends[index, is_selected] = first_times[is_new], time + DAY_S
+            starts[index, is_new] = first_times[is_new]
+            ends[index] = np.maximum(ends[index], is_selected * (time + DAY_S))
         counts = np.array([envelope.low_counts, envelope.masked_counts])
         counts[:, index] = low_counts[-1], masked_counts[-1]
         return envelope._replace(
@@ -177,6 +195,16 @@ class EnvelopeChecker:
             lower = np.fmax.reduce(np.where(is_mature, low / factor, np.nan))
             self._limits = envelope.high, lower, upper
         return self._limits[1:]
+
+
+def _find_shared_rises(speeds: Floats, earlier_speeds: Floats, is_high: Booleans) -> Booleans:
+    """Return [check, D]: the speeds that rose with most others, of which one became too high.
+
+    A unit applies to a whole feed, but a jam keeps its detectors inside their envelopes.
+    """
+    has_risen = speeds > FACTORS["speed"] * earlier_speeds
+    is_shared = 2 * has_risen.sum(axis=1) > (speeds + earlier_speeds >= 0).sum(axis=1)
+    return np.asarray(has_risen & (is_shared & (has_risen & is_high).any(axis=1))[:, None])
 
 
 def _count_runs(is_counted: Booleans, is_known: Booleans, initial: Integers) -> Integers:

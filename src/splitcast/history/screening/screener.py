@@ -25,8 +25,10 @@ from splitcast.history.screening.closures import (
     Traffic,
     estimate_due_counts,
     find_closures,
+    find_frequent_zeros,
 )
-from splitcast.history.screening.envelope import EnvelopeChecker
+from splitcast.history.screening.daily_levels import check_daily_levels, compute_daily_levels
+from splitcast.history.screening.envelope import Envelope, EnvelopeChecker
 from splitcast.history.screening.evidence import find_learned_factors
 from splitcast.history.screening.occupancy import find_queues, replace_routine_zeros
 from splitcast.history.screening.reference import (
@@ -63,8 +65,7 @@ BLOCK_SIZE = 1 << 17  # readings that are screened at once, so that temporaries 
 EVENT_SHARE = 0.1  # of the typical traffic, to which a declared event may reduce a road
 EVENT_CEILING_FACTOR = 2.0  # times the site's highest ceiling, which a declared event may reach
 MIN_TRAFFIC_READINGS = 3  # masked as too high within an hour; zeros between them are no closure
-# The readings above 0 that must be due before a shortfall is no chance, at zero rates of 0 and 1.
-DUE_READINGS = (10, 30)
+MIN_UNLEARNED_DOUBT_S = 3 * HOUR_S  # of evidence at a day's end, to keep it out of the envelope
 MIN_DECLARED_SHARE = 1 / 3  # of the detectors, for a declared event to explain a shift
 
 
@@ -334,12 +335,30 @@ class Screener:
         envelope = state.envelope
         if row % self._rows_per_day == 0 and 1 in ages:
             means = summaries[ages.tolist().index(1), [MEAN_FIELD, SPEED_FIELD]]
-            noon = np.array([today * DAY_S + DAY_S // 2])
-            means = np.roll(means, self._grid.get_local_hours(noon)[0] - HOURS // 2, axis=1)
-            envelope = envelope.learn_day(means, (today - 1) * DAY_S)
+            envelope = self._add_day_to_envelope(state, means, (today - 1) * DAY_S)
         return replace(
             state, reference=reference, level=level, envelope=envelope, learned_factors=factors
         )
+
+    def _add_day_to_envelope(
+        self, state: ScreeningState, means: Floats, start_time: int
+    ) -> Envelope:
+        """Check and learn the hourly means [2, hour, D] of the day that ends with state."""
+        grid, envelope = self._grid, state.envelope
+        noon = np.array([start_time + DAY_S // 2])
+        is_doubted = np.zeros((2, self._width), np.bool_)
+        if state.doubts is not None:
+            is_doubted[0] = state.doubts.evidence * grid.bin_s >= MIN_UNLEARNED_DOUBT_S
+        if state.reference is not None:
+            hour_rows = self._rows_per_day // HOURS
+            levels = compute_daily_levels(means, state.reference, self._target, hour_rows)
+            is_weekend = grid.get_weekdays(grid.convert_to_local(noon) // DAY_S)[0] >= SATURDAY
+            envelope = check_daily_levels(
+                envelope, levels, self._target, start_time, int(is_weekend), is_doubted
+            )
+        means = np.where(is_doubted[:, None], np.float32(np.nan), means)
+        hour_offset = grid.get_local_hours(noon + DAY_S)[0] - HOURS // 2
+        return envelope.learn_day(np.roll(means, hour_offset, axis=1), start_time)
 
     def _align_summaries(
         self, row: int, confirmations: list[Period]
@@ -486,7 +505,9 @@ class Screener:
                 is_traffic = high_counts >= MIN_TRAFFIC_READINGS
                 if is_traffic.any():
                     zero_rates = state.reference.zero_rate[hours]
-                    is_traffic &= ~self._find_frequent_zeros(start, zero_rates)
+                    is_traffic &= ~find_frequent_zeros(
+                        self._targets, start, zero_rates, self._rows_per_day // HOURS
+                    )
                 is_closed &= ~is_traffic
             if is_planned is not None:  # a declared closure replaces a detected one while it lasts
                 is_closed &= ~is_planned[RECENT_ROWS:]
@@ -550,21 +571,6 @@ class Screener:
         first_indices = stop_indices.clip(indices, indices + hour_rows)
         counts = totals[hour_rows:] - np.take_along_axis(totals, first_indices, axis=0)
         return np.asarray(np.maximum(counts, after_zeros[hour_rows:] - after_zeros[:-hour_rows]))
-
-    def _find_frequent_zeros(self, start: int, zero_rates: Floats) -> Booleans:
-        """Return [row, D]: the last rows have too many zeros for traffic in any scale.
-
-        Those are the rows in which the usual zero_rates [row, D] let chance leave well over
-        MIN_TRAFFIC_READINGS above 0, if they fit in an hour.
-        """
-        hour_rows = self._rows_per_day // HOURS
-        with np.errstate(divide="ignore"):
-            lengths = np.ceil(np.interp(zero_rates, (0, 1), DUE_READINGS) / (1 - zero_rates))
-        values = self._targets.read_rows(range(start - hour_rows, start + len(zero_rates)))
-        totals = (values == 0).cumsum(axis=0)
-        first_indices = np.arange(hour_rows, len(values))[:, None] - np.fmin(lengths, hour_rows)
-        counts = totals[hour_rows:] - np.take_along_axis(totals, first_indices.astype(int), axis=0)
-        return np.asarray((lengths <= hour_rows) & (lengths - counts < MIN_TRAFFIC_READINGS))
 
     def _find_shifts(
         self,

@@ -21,6 +21,7 @@ DESCRIBED_PEER_COUNT = 3
 SORTING_PAIRS = ((0, 3), (1, 4), (0, 2), (1, 3), (0, 1), (2, 4), (1, 2), (3, 4), (2, 3))
 MIN_VEHICLE_COUNT = 10  # per bin, counted or expected
 QUEUE_SPEED_RATIO = 0.7  # to the average speed of the last days, which includes their jams
+MIN_DISTANCE, DISTANT_SPREADS = 0.5, 3  # 0.5 is a factor of 1.65
 MAX_RECURRENCE_ERROR = 0.5  # between a residual and yesterday's, as a share of yesterday's
 
 
@@ -41,6 +42,7 @@ class Description(NamedTuple):
     is_judged: Booleans  # there is a reading, and a profile for it
     outcomes: Floats  # [bin, 2, D] the target's mean, and its value by the profile and the peers
     is_exempt: Booleans  # from doubt: a flow in a queue, or one too small to tell from chance
+    is_distant: Booleans  # a flow far from its profile, also beside its peers and the site
     is_recurring: Booleans  # yesterday had about the same residual at this hour
     averages: Floats  # [*AVERAGES_SHAPE, D] after the last bin
 
@@ -129,9 +131,13 @@ def describe_bins(bins: Bins, profile: Profile, averages: Floats) -> Description
     is_exempt = (changes[:, -1, 2] < np.log(QUEUE_SPEED_RATIO)) & (residuals < 0)
     is_exempt |= outcomes.max(axis=1) * bins.row_count < MIN_VEHICLE_COUNT
     is_exempt &= not bins.is_speed
+    limits = np.inf if bins.is_speed else np.maximum(DISTANT_SPREADS * hours.spread, MIN_DISTANCE)
+    is_distant = np.abs([residuals, differences, residuals - site_median]).min(axis=0) > limits
     recurrence_errors = np.abs(residuals - hours.yesterday)
     is_recurring = recurrence_errors < MAX_RECURRENCE_ERROR * np.abs(hours.yesterday)
-    return Description(features, is_present[:, 0], outcomes, is_exempt, is_recurring, averages)
+    return Description(
+        features, is_present[:, 0], outcomes, is_exempt, is_distant, is_recurring, averages
+    )
 
 
 def compute_peer_medians(values: Floats) -> Floats:

@@ -15,6 +15,7 @@ from splitcast.schema.arrays import Booleans, Floats, Integers, fill_forward
 from splitcast.schema.time_grid import DAY_S
 
 DOUBT_LOGIT = 2.0  # above which a bin is doubted; a probability of 88%
+MIN_PROBABILITY = 0.01  # of a flagged detector, since 0 stands for no flag
 MAX_SITE_SHARE = 0.4  # of the detectors; if more look wrong at once, the traffic has changed
 TRUST_WEIGHT = 2  # the suspect bins whose evidence one trusted bin removes
 MIN_FLAGGED_S, MIN_FLAGGED_BINS = 1800, 3  # of evidence, to flag readings that are not masked
@@ -46,10 +47,11 @@ def judge_bins(
     logits, memories = network.run_network(weights, description.features, doubts.states)
     fault_logits, mask_logits = logits[:, network.FAULT_OUTPUT], logits[:, network.MASK_OUTPUT]
     is_eligible = is_judged & ~description.is_exempt
-    is_likely = is_eligible & ((fault_logits > 0) | (mask_logits > 0))
+    is_likely = is_eligible & ((fault_logits > 0) | (mask_logits > 0) | description.is_distant)
     is_likely &= (is_likely.sum(axis=1) <= MAX_SITE_SHARE * is_eligible.sum(axis=1))[:, None]
     is_doubted = is_likely & (fault_logits > DOUBT_LOGIT)
-    is_suspect = is_doubted | is_likely & (mask_logits > 0)
+    # The network follows a flow that changes with its occupancy, but a swap sends the same.
+    is_suspect = is_doubted | is_likely & ((mask_logits > 0) | description.is_distant)
 
     steps = np.where(is_likely, is_suspect, -TRUST_WEIGHT * is_judged)
     evidence = doubts.evidence + steps.cumsum(axis=0)
@@ -66,7 +68,8 @@ def judge_bins(
 
     newest = len(is_judged) - 1 - is_judged[::-1].argmax(axis=0), np.arange(is_judged.shape[1])
     is_flagged = is_masked | is_likely & (evidence >= max(MIN_FLAGGED_S // bin_s, MIN_FLAGGED_BINS))
-    probabilities = (0.5 + 0.5 * np.tanh(0.5 * fault_logits[newest])) * is_flagged[newest]
+    probabilities = np.maximum(0.5 + 0.5 * np.tanh(0.5 * fault_logits[newest]), MIN_PROBABILITY)
+    probabilities *= is_flagged[newest]
     outcomes = description.outcomes.swapaxes(0, 1)[:, *newest]
     is_masked = fill_forward(is_masked, is_judged, doubts.is_masked)[1:]
     return is_masked, Doubts(

@@ -1,0 +1,86 @@
+"""Flags a lasting change of one detector that is too small or too early for the hourly envelope.
+
+A daily level is the logarithm of a detector's mean over a day. A holiday or a season moves those of
+all detectors, so a level must also be outside its range once the site's median change is removed.
+Arrays are [2, D] unless noted: the target, and speed beside another target.
+"""
+
+import numpy as np
+
+from splitcast.history.screening.envelope import Envelope
+from splitcast.history.screening.reference import Reference
+from splitcast.schema.arrays import (
+    Booleans,
+    Floats,
+    average_present,
+    compute_quantiles,
+    replace_nan,
+)
+from splitcast.schema.quantities import Quantity
+from splitcast.schema.time_grid import DAY_S, HOUR_S
+
+FACTORS: dict[Quantity, float] = {"flow": 1.15, "speed": 1.1, "occupancy": 2.0}
+MIN_RANGE_DAYS, MAX_RANGE_DAYS = 2, 11  # of a day type, after which its range applies; is frozen
+MIN_OUTSIDE_DAYS = 2  # in a row, for a flag
+FLAG_END_S = 2 * DAY_S + HOUR_S  # after a flagged day's start; the next day is checked before then
+MIN_HOUR_COUNT = 8  # with readings, for a daily level
+MIN_HOURLY_FLOW = 30  # typical vehicles, for an hour to count
+
+
+@np.errstate(invalid="ignore", divide="ignore")
+def compute_daily_levels(
+    means: Floats, reference: Reference, target: Quantity, rows_per_hour: int
+) -> Floats:
+    """Return the levels of a day's hourly means [2, hour, D]. reference is that of the day.
+
+    The median over the hours ignores a jam or a closure. The typical values fill missing hours.
+    """
+    typical = np.stack(np.broadcast_arrays(reference.typical, reference.free_speed))
+    ratios = np.where(means > 0, means / replace_nan(typical, means), np.float32(np.nan))
+    ratios[0, typical[0] * rows_per_hour <= MIN_HOURLY_FLOW * (target == "flow")] = np.nan
+    (medians,) = compute_quantiles(ratios.swapaxes(0, 1), (0.5,))
+    medians[(ratios > 0).sum(axis=1) < MIN_HOUR_COUNT] = np.nan
+    levels: Floats = np.log(medians * average_present(typical.swapaxes(0, 1)))
+    return levels
+
+
+def check_daily_levels(
+    envelope: Envelope,
+    levels: Floats,
+    target: Quantity,
+    start_time: int,
+    day_type: int,
+    is_doubted: Booleans,
+) -> Envelope:
+    """Return envelope after the day from start_time. It learns the levels that are not in doubt."""
+    ranges, day_counts = envelope.level_ranges.copy(), envelope.level_day_counts.copy()
+    low, high, counts = ranges[:, day_type, 0], ranges[:, day_type, 1], day_counts[:, day_type]
+    (site_changes,) = compute_quantiles((levels - (low + high) / 2).T, (0.5,))
+    own_levels = levels - replace_nan(site_changes)[:, None]
+    excess = np.maximum(np.minimum(levels, own_levels) - high, low - np.maximum(levels, own_levels))
+    # A range of few days is too narrow. A detector that is outside must return well inside.
+    margins = np.log([[FACTORS[target]], [FACTORS["speed"]]]) * (
+        1 + 3 / np.maximum(counts - 1.0, 1)
+    )
+    is_inside = excess <= margins / np.where(envelope.outside_day_counts >= MIN_OUTSIDE_DAYS, 2, 1)
+    # A day type without a range continues a doubt, if the other type has one that can end it.
+    has_ranges, has_level = day_counts >= MIN_RANGE_DAYS, np.isfinite(levels)
+    is_continued = (is_doubted | (envelope.outside_day_counts > 0)) & has_ranges.any(axis=1)
+    is_outside = has_level & np.where(has_ranges[:, day_type], ~is_inside, is_continued)
+    outside_counts = (envelope.outside_day_counts + is_outside) * (is_outside | ~has_level)
+    is_flagged = is_outside & (outside_counts >= MIN_OUTSIDE_DAYS)
+    is_new = is_flagged & (envelope.deviation_ends < start_time + DAY_S)
+    first_times = start_time - (outside_counts - 1) * DAY_S
+    is_learned = has_level & ~(is_outside | is_doubted) & (envelope.deviation_ends <= start_time)
+    is_learned &= (counts <= MIN_RANGE_DAYS) | (counts < MAX_RANGE_DAYS) & (excess <= margins / 2)
+    # The first day of a type only counts, since its level rests on other typical values.
+    np.fmin(low, own_levels, out=low, where=is_learned & (counts > 0))
+    np.fmax(high, own_levels, out=high, where=is_learned & (counts > 0))
+    counts += is_learned
+    return envelope._replace(
+        level_ranges=ranges,
+        level_day_counts=day_counts,
+        outside_day_counts=outside_counts,
+        deviation_starts=np.where(is_new, first_times, envelope.deviation_starts),
+        deviation_ends=np.maximum(envelope.deviation_ends, is_flagged * (start_time + FLAG_END_S)),
+    )
