@@ -104,3 +104,19 @@ Brier score at the flow sites by 2% to 10%, but served 18% for a true 5% at the 
 | LA2 | tests/api: `test_series_omits_or_marks_a_past_wrong_unit` |
 
 FU6 was listed as flagged, but the interval after each spike has no flag, so it stays a known issue.
+
+## Daily levels
+
+GS4 and GS5 had one cause: every reference that is tight enough to show a factor of 0.5 to 1.5 adapts, and the frozen one is wide, since it mixes workdays, weekends and holidays.
+
+| Option | Why not |
+|---|---|
+| Keep doubted days out of the network's profile | The profile expires after 21 days, the network must be trained with that feedback, and a false doubt would mask again and again. |
+| Compare with the envelope's hourly extremes, relative to the site; no new state | It has no day types, so a healthy detector among changed ones is flagged on weekends, and a fault from the first Saturday is learned. |
+| **A frozen range of daily levels per day type, which a day must leave both by itself and relative to the site** | Chosen. It costs 52 bytes per detector and checkpoint, and one small computation a day. |
+
+What failed on the way:
+- PEMS04 begins on a holiday. The first days' levels rested on its shape, and flagged two detectors for good. The first day of a type is now not learned.
+- A fault that a weekend's wider margin accepted was learned, and its flag lapsed every week. A day is now learned only within half the margin.
+- With 3 days of a type before a range applies, a doubling on PEMS08's fifth day, its third workday, was flagged on 19% of the later days. With 2 it is 70%.
+- The rule for distant flows, which flags the second of two swapped detectors, first compared only with the peers. A detector without peers was then doubted on its first weekend.

@@ -121,6 +121,9 @@ def describe_bins(bins: Bins, profile: Profile, averages: Floats) -> Description
         3 * np.sqrt(np.fmax(sizes, 0).sum(axis=1) / is_present[:, 0].sum(axis=1))[:, None],
         *(2 * profile.correlations * np.isfinite(peer_residuals))[:, described].swapaxes(0, 1),
         *_describe_swaps(logs, jumps, hours, profile),
+        2 * np.tanh(2 * hours.yesterday),
+        # 2 if the residual equals yesterday's, and 0 if their difference is as large as that
+        np.fmax(2 - 2 * np.abs(residuals - hours.yesterday) / (np.abs(hours.yesterday) + 0.02), 0),
     ]
     for index, column in enumerate(unscaled, scaled_count):
         features[:, index] = column
