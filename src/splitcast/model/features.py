@@ -14,6 +14,7 @@ import numpy as np
 
 from splitcast.history.congestion import CONGESTED_RATIO
 from splitcast.model.compiler.executor import CompiledFunction
+from splitcast.model.compiler.padding import pad_columns
 from splitcast.model.window import (
     COLUMN_COUNT,
     COVARIATE_LAGS,
@@ -65,7 +66,6 @@ FEATURE_LIMIT = 8.0
 CORRUPT_DAY_RATIO = 4.0  # to the median day; a day above it is ignored
 FULL_COVERAGE = 8.0  # which the days of a training row reach, like those of a forecast
 MIN_SHARED_COVERAGE = 0.5  # one earlier day of the same type
-MAX_UNPADDED_WIDTH, WIDTH_STEP = 64, 16  # in detectors
 TINY = np.float32(1e-20)
 
 
@@ -143,16 +143,16 @@ def build_inputs(window: Window, levels: Levels, block_count: int) -> Inputs:
     waves = np.concatenate([np.sin(angles), np.cos(angles)], 1)
     lags, weekdays = window.lags.astype(np.float32), window.weekdays.astype(np.float32)
     covariates = {str(x): y for x, y in enumerate(window.covariates) if y is not None}
-    means, highs = map(_pad_columns, levels)
+    means, highs = (pad_columns(item, 1) for item in levels)
     rows = [
         function.run(
             means,
             highs,
             lags,
-            *[_pad_columns(x[row, None]) for x in (window.today, window.labels, window.days)],
+            *[pad_columns(x[row, None], 1) for x in (window.today, window.labels, window.days)],
             weekdays[row, None],
             waves[row, None],
-            **{name: _pad_columns(item[row, None]) for name, item in covariates.items()},
+            **{name: pad_columns(item[row, None], 1) for name, item in covariates.items()},
         )
         for row in range(len(waves))
     ]
@@ -164,16 +164,6 @@ def build_inputs(window: Window, levels: Levels, block_count: int) -> Inputs:
     by_block = inputs.day_features.reshape(*inputs.day_features.shape[:3], block_count, -1)
     by_block[:, 12:] = np.add.reduce(by_block[:, 3:5], -1, keepdims=True) / by_block.shape[-1]
     return inputs
-
-
-def _pad_columns(values: Floats) -> Floats:
-    """Each width costs a trace of 30 ms, and the blocks of a large site have 80 different ones."""
-    width = values.shape[-1]
-    if width <= MAX_UNPADDED_WIDTH or not width % WIDTH_STEP:
-        return values.astype(np.float32, copy=False)
-    padded = np.empty((*values.shape[:-1], width + -width % WIDTH_STEP), np.float32)
-    padded[..., :width], padded[..., width:] = values, 1
-    return padded
 
 
 @cache

@@ -8,6 +8,7 @@ from splitcast.history.ring import Ring
 from splitcast.history.screening.causes import Cause, Causes
 from splitcast.history.screening.reliability.doubts import Doubts
 from splitcast.history.screening.reliability.features import Bins, describe_bins
+from splitcast.history.screening.reliability.groups import GROUP_LENGTH
 from splitcast.history.screening.reliability.judge import begin_day, judge_bins
 from splitcast.history.screening.reliability.profile import Profile
 from splitcast.schema.arrays import Integers, average_present
@@ -30,7 +31,8 @@ class ReliabilityChecker:
         if rows.start * grid.interval_s % DAY_S == 0:
             doubts = begin_day(doubts, grid.bin_s)
         first_bin, stop_bin = rows.start // grid.rows_per_bin, rows.stop // grid.rows_per_bin
-        verdicts, chunk_length = [doubts.is_masked[None]], max(CHUNK_SIZE // width, 1)
+        verdicts = [doubts.is_masked[None]]
+        chunk_length = max(CHUNK_SIZE // width // GROUP_LENGTH, 1) * GROUP_LENGTH
         for start in range(first_bin, stop_bin, chunk_length):
             numbers = np.arange(start, min(start + chunk_length, stop_bin))
             description = describe_bins(self._read_bins(numbers, causes), profile, doubts.averages)
@@ -60,8 +62,6 @@ class ReliabilityChecker:
             if quantity in self._readings:
                 np.copyto(part, self._readings[quantity].read_rows(rows), where=is_accepted)
         by_bin = values.reshape(len(quantities), len(numbers), grid.rows_per_bin, -1)
-        target, other, occupancy = average_present(by_bin.transpose(2, 0, 1, 3))
+        means = average_present(by_bin.transpose(2, 1, 0, 3))
         fractional_hours = (numbers + 0.5) * grid.bin_s % DAY_S / HOUR_S
-        return Bins(
-            target, other, occupancy, fractional_hours, grid.bin_s, grid.rows_per_bin, is_speed
-        )
+        return Bins(means, fractional_hours, grid.bin_s, grid.rows_per_bin, is_speed)

@@ -4,13 +4,17 @@ A residual is the logarithm of a bin's mean over its usual value, and a jump is 
 residual since the detector's previous bin with readings.
 """
 
+import math
+from functools import cache, partial
 from typing import NamedTuple
 
 import numpy as np
 
+from splitcast.history.screening.reliability.groups import run_groups
 from splitcast.history.screening.reliability.network import FEATURE_COUNT, run_recurrence
-from splitcast.history.screening.reliability.profile import Hours, Profile
-from splitcast.schema.arrays import Booleans, Floats, compute_quantiles, replace_nan
+from splitcast.history.screening.reliability.profile import PEER_COUNT, Hours, Profile
+from splitcast.model.compiler.executor import CompiledFunction
+from splitcast.schema.arrays import Booleans, Floats, compute_quantiles, fill_forward
 from splitcast.schema.time_grid import DAY_S, HOUR_S, LABEL_S
 
 # Seven series have a moving average over each of these durations. The first is the previous value.
@@ -26,11 +30,9 @@ MAX_RECURRENCE_ERROR = 0.5  # between a residual and yesterday's, as a share of 
 
 
 class Bins(NamedTuple):
-    """The means of the readings."""
+    """The readings of consecutive bins."""
 
-    target: Floats
-    other: Floats  # speed beside flow, or flow beside speed
-    occupancy: Floats
+    means: Floats  # [bin, 3, D] the target; speed beside flow, or flow beside speed; occupancy
     fractional_hours: Floats  # [bin] of the day
     duration_s: int
     row_count: int  # per bin
@@ -47,29 +49,72 @@ class Description(NamedTuple):
     averages: Floats  # [*AVERAGES_SHAPE, D] after the last bin
 
 
-@np.errstate(invalid="ignore", divide="ignore")
 def describe_bins(bins: Bins, profile: Profile, averages: Floats) -> Description:
-    """averages is the Description.averages of the bins before these, or zeros."""
-    hours = profile.read_hours(bins.fractional_hours)
-    logs = np.log(bins.target + profile.offset)
-    residuals, levels = logs - hours.level, logs - profile.high
-    peer_residuals = _read_peers(residuals, profile)
-    peer_median = compute_peer_medians(peer_residuals)
-    differences = residuals - peer_median
-    sizes = np.tanh(np.square(differences / hours.spread / 4))
-    other, occupancy = (np.log(np.where(x > 0, x, np.nan)) for x in (bins.other, bins.occupancy))
-    # Flow equals occupancy times speed, up to a constant.
-    ratios = np.log(np.where(bins.target > 0, bins.target, np.nan)) - other
-    ratios += occupancy if bins.is_speed else -occupancy
-    series = np.stack([residuals, differences, other, occupancy, ratios, sizes, logs], axis=1)
-    means, averages = _average_series(series + 0 * residuals[:, None], averages, bins.duration_s)
-    changes = series[:, None, :5] - means[:, :, :5]  # [bin, duration, series, D]
-    jumps = changes[:, 0, 0]
-    peer_jumps, peer_levels = _read_peers(jumps, profile), _read_peers(levels, profile)
-    peer_jump = compute_peer_medians(peer_jumps)
-    site_median = compute_quantiles(residuals.T, (0.5,))[0][:, None]
+    """averages is the Description.averages of the bins before these, or zeros.
 
-    features = np.empty((len(logs), FEATURE_COUNT, len(profile.offset)), np.float32)
+    This part gathers what each detector needs of the others. The compiled one does the arithmetic.
+    """
+    hours = profile.read_hours(bins.fractional_hours)
+    width = len(profile.offset)
+    # The residuals, the levels and the jumps. The last column stands for a missing peer.
+    shared = np.empty((len(hours), 3, width + 1), np.float32)
+    residuals, levels, jumps = shared[..., :width].swapaxes(0, 1)
+    logs = np.log(bins.means[:, 0] + profile.offset)
+    np.subtract(logs, hours[:, 0], residuals)
+    np.subtract(logs, profile.high, levels)
+    last_residuals = np.where(averages[1, 0, 0] > 0, averages[0, 0, 0], np.float32(np.nan))
+    previous = fill_forward(residuals, residuals == residuals, last_residuals)[:-1]
+    np.subtract(residuals, previous, jumps)
+    shared[..., width] = np.nan
+    peers = shared.take(profile.peers.ravel(), axis=2).reshape(len(hours), -1, width)
+    site_medians = compute_quantiles(residuals.T, (0.5,))[0].repeat(width).reshape(-1, 1, width)
+    (features, outcomes, masks), averages = run_groups(
+        _compile_description(bins.duration_s, bins.row_count, bins.is_speed),
+        [bins.means, logs[:, None], shared[..., :width], site_medians, hours, peers],
+        averages,
+        profile.offset,
+        profile.high,
+        profile.correlations,
+    )
+    is_judged, is_exempt, is_distant, is_recurring = masks.swapaxes(0, 1)
+    return Description(features, is_judged, outcomes, is_exempt, is_distant, is_recurring, averages)
+
+
+@cache
+def _compile_description(duration_s: int, row_count: int, is_speed: bool) -> CompiledFunction:
+    return CompiledFunction(partial(_trace_description, duration_s, row_count, is_speed))
+
+
+def _trace_description(
+    duration_s: int,
+    row_count: int,
+    is_speed: bool,
+    rows: Floats,
+    averages: Floats,
+    offset: Floats,
+    high: Floats,
+    correlations: Floats,
+) -> list[Floats]:
+    """Return the averages after each bin, the features, the outcomes and the masks."""
+    fields = list(rows.transpose(1, 0, 2))
+    target, other, occupancy, logs, residuals, levels, jumps, site_median = fields[:8]
+    hours = Hours(*fields[8 : 8 + len(Hours._fields)])
+    peers = rows[:, -3 * PEER_COUNT :].reshape(len(rows), 3, PEER_COUNT, -1).transpose(1, 0, 2, 3)
+    peer_residuals, peer_levels, peer_jumps = peers
+    peer_median, peer_jump = compute_peer_medians(peers[::2].transpose(1, 2, 0, 3)).transpose(
+        1, 0, 2
+    )
+    differences = residuals - peer_median
+    scaled_differences = differences / hours.spread / 4
+    sizes = np.tanh(scaled_differences * scaled_differences)
+    positive_logs = np.log(np.where(rows[:, :3] > 0, rows[:, :3], np.nan))
+    ratios, other, occupancy = positive_logs.transpose(1, 0, 2)
+    # Flow equals occupancy times speed, up to a constant.
+    ratios = ratios - other + occupancy if is_speed else ratios - other - occupancy
+    series = _stack_rows([residuals, differences, other, occupancy, ratios, sizes, logs])
+    means, averages = _average_series(series + 0 * residuals[:, None], averages, duration_s)
+    changes = series[:, None, :5] - means[:, :, :5]  # [bin, duration, series, D]
+
     described = slice(DESCRIBED_PEER_COUNT)
     by_spread = [
         residuals,
@@ -78,7 +123,7 @@ def describe_bins(bins: Bins, profile: Profile, averages: Floats) -> Description
         site_median,
         residuals - hours.weekday,
         residuals - hours.yesterday,
-        *peer_residuals[:, described].swapaxes(0, 1),
+        peer_residuals[:, described],
     ]
     by_noise = [
         jumps,
@@ -87,113 +132,111 @@ def describe_bins(bins: Bins, profile: Profile, averages: Floats) -> Description
         jumps - peer_jump,
         np.minimum(residuals - hours.lower, 0),
         np.maximum(residuals - hours.upper, 0),
-        *peer_jumps[:, described].swapaxes(0, 1),
+        peer_jumps[:, described],
     ]
     relative = [
         residuals,
         differences,
         levels,
-        hours.level - profile.high,
+        hours.level - high,
         hours.slope,
         np.fmin.reduce(peer_levels, axis=1),
-        *peer_levels[:, described].swapaxes(0, 1),
-        *changes.reshape(len(logs), -1, logs.shape[1]).swapaxes(0, 1),
+        peer_levels[:, described],
+        changes.reshape(len(rows), -1, len(offset)),
     ]
-    index = 0
-    for columns, unit in ((by_spread, hours.spread), (by_noise, hours.noise), (relative, 0.15)):
-        for column in columns:
-            np.divide(column, unit, features[:, index])
-            index += 1
-    np.arcsinh(_zero_nan(features[:, :index]), features[:, :index])
-    scaled_count = index
-    is_present = np.isfinite(series)
+    scaled = [
+        _stack_rows(by_spread) / hours.spread[:, None],
+        _stack_rows(by_noise) / hours.noise[:, None],
+        _stack_rows(relative) / 0.15,
+    ]
+    is_present, zeros = series == series, np.zeros(logs.shape, np.float32, like=logs)
+    present_counts = is_present[:, 0].astype(np.float32).sum(axis=1, keepdims=True)
     unscaled = [
-        1,
-        bins.is_speed,
-        np.log(bins.duration_s / LABEL_S),
-        *is_present[:, [0, 2, 4]].swapaxes(0, 1),
+        zeros + 1,
+        zeros + float(is_speed),
+        zeros + math.log(duration_s / LABEL_S),
+        is_present[:, :5:2],
         logs == means[:, 0, 6],  # a repeated value
-        bins.target == 0,
+        target == 0,
         np.log(hours.noise) / 2 + 1.5,
         np.log(hours.spread) / 2 + 1.5,
         hours.coverage,
-        *(3 * np.sqrt(means[:, 1:, 5])).swapaxes(0, 1),
-        3 * np.sqrt(np.fmax(sizes, 0).sum(axis=1) / is_present[:, 0].sum(axis=1))[:, None],
-        *(2 * profile.correlations * np.isfinite(peer_residuals))[:, described].swapaxes(0, 1),
-        *_describe_swaps(logs, jumps, hours, profile),
+        3 * np.sqrt(means[:, 1:, 5]),
+        zeros + 3 * np.sqrt(np.fmax(sizes, 0).sum(axis=1, keepdims=True) / present_counts),
+        (2 * correlations * (peer_residuals == peer_residuals))[:, described],
+        *_describe_swaps(logs, jumps, hours.noise, offset),
         2 * np.tanh(2 * hours.yesterday),
         # 2 if the residual equals yesterday's, and 0 if their difference is as large as that
         np.fmax(2 - 2 * np.abs(residuals - hours.yesterday) / (np.abs(hours.yesterday) + 0.02), 0),
     ]
-    for index, column in enumerate(unscaled, scaled_count):
-        features[:, index] = column
-    assert index == FEATURE_COUNT - 1
-    _zero_nan(features[:, scaled_count:])
-    expected = np.exp(hours.level + peer_median / 2) - profile.offset
-    outcomes = np.stack([bins.target, np.maximum(expected, 0)], axis=1)
-    is_exempt = (changes[:, -1, 2] < np.log(QUEUE_SPEED_RATIO)) & (residuals < 0)
-    is_exempt |= outcomes.max(axis=1) * bins.row_count < MIN_VEHICLE_COUNT
-    is_exempt &= not bins.is_speed
-    limits = np.inf if bins.is_speed else np.maximum(DISTANT_SPREADS * hours.spread, MIN_DISTANCE)
-    is_distant = np.abs([residuals, differences, residuals - site_median]).min(axis=0) > limits
+    features = _zero_nan(_stack_rows([_compute_arcsinh(_stack_rows(scaled)), *unscaled]))
+    assert features.shape[1] == FEATURE_COUNT
+    expected = np.maximum(np.exp(hours.level + peer_median / 2) - offset, 0)
+    is_exempt = (changes[:, -1, 2] < math.log(QUEUE_SPEED_RATIO)) & (residuals < 0)
+    is_exempt |= np.maximum(target, expected) * row_count < MIN_VEHICLE_COUNT
+    is_exempt &= np.bool_(not is_speed)
+    limits = np.inf if is_speed else np.maximum(DISTANT_SPREADS * hours.spread, MIN_DISTANCE)
+    distances = np.abs(_stack_rows([residuals, differences, residuals - site_median]))
+    is_distant = distances.min(axis=1) > limits
     recurrence_errors = np.abs(residuals - hours.yesterday)
     is_recurring = recurrence_errors < MAX_RECURRENCE_ERROR * np.abs(hours.yesterday)
-    return Description(
-        features, is_present[:, 0], outcomes, is_exempt, is_distant, is_recurring, averages
-    )
+    masks = [is_present[:, 0], is_exempt, is_distant, is_recurring]
+    return [averages, features, _stack_rows([target, expected]), _stack_rows(masks)]
 
 
 def compute_peer_medians(values: Floats) -> Floats:
-    """[bin, PEER_COUNT, D] -> [bin, D]: the median of compute_quantiles, and 0 in place of NaN.
-
-    NumPy's sort of such short rows takes several times as long.
-    """
-    ordered = list(values.swapaxes(0, 1).copy())
+    """[bin, PEER_COUNT, ...] -> [bin, ...]: compute_quantiles's median, and 0 in place of NaN."""
+    ordered = [values[:, index] for index in range(PEER_COUNT)]
     for low, high in SORTING_PAIRS:  # NaN sorts last
         pair = ordered[low], ordered[high]
         ordered[low], ordered[high] = np.fmin(*pair), np.maximum(*pair)
     # Adding 0 times a NaN removes a rank that lies above the median.
     medians = np.fmax(ordered[1], ordered[2] + 0 * ordered[3])
-    return replace_nan(np.fmax(ordered[0], medians))
+    return _zero_nan(np.fmax(ordered[0], medians))
+
+
+def _stack_rows(items: list[Floats]) -> Floats:
+    """Each is [bin, D] or [bin, any, D] -> [bin, all, D]"""
+    return np.concatenate([item if item.ndim == 3 else item[:, None] for item in items], 1)
 
 
 def _zero_nan(values: Floats) -> Floats:
-    """Return replace_nan(values), without its branches, which scattered gaps make slow."""
-    zeros = np.zeros_like(values[0])
-    positive = np.fmax(values, zeros)
-    np.fmin(values, zeros, values)
-    values += positive
-    return values
+    return np.where(values == values, values, 0)
 
 
-def _read_peers(values: Floats, profile: Profile) -> Floats:
-    """[bin, D] -> [bin, PEER_COUNT, D]"""
-    padding = np.full((len(values), 1), np.nan, np.float32)
-    return np.concatenate([values, padding], axis=1).take(profile.peers, axis=1)
+def _compute_arcsinh(values: Floats) -> Floats:
+    magnitudes = np.log(np.abs(values) + np.sqrt(values * values + 1))
+    signed: Floats = np.copysign(magnitudes, values)
+    return signed
 
 
 def _average_series(series: Floats, averages: Floats, bin_s: int) -> tuple[Floats, Floats]:
-    """Return the means before each bin [bin, duration, series, D], and the last averages."""
+    """Return the means before each bin [bin, duration, series, D], and the averages after it."""
     rates = (bin_s / (AVERAGE_DURATIONS_S + bin_s)).astype(np.float32)[:, None, None]
-    sums = np.empty((1 + len(series), *averages.shape), np.float32)
-    sums[0] = averages
-    weights = np.multiply(np.isfinite(series).astype(np.float32)[:, None], rates, sums[1:, 1])
-    np.multiply(weights, _zero_nan(series)[:, None], sums[1:, 0])
+    sums = np.empty((1 + len(series), *averages.shape), np.float32, like=series)
+    weights = (series == series)[:, None] * rates
+    sums[0], sums[1:, 0], sums[1:, 1] = averages, weights * _zero_nan(series)[:, None], weights
     run_recurrence((1 - weights)[:, None], sums[1:], averages)
-    return sums[:-1, 0] / sums[:-1, 1], sums[-1].copy()
+    return sums[:-1, 0] / sums[:-1, 1], sums[1:]
 
 
-def _describe_swaps(logs: Floats, jumps: Floats, hours: Hours, profile: Profile) -> list[Floats]:
+def _describe_swaps(logs: Floats, jumps: Floats, noise: Floats, offset: Floats) -> list[Floats]:
     """Compare each detector with its partner: the one with the largest jump the opposite way.
 
     Return the partner's jump, and how much better the two continue each other than themselves.
     """
-    scores = replace_nan(jumps / hours.noise)
-    partners = np.where(scores < 0, scores.argmax(axis=1)[:, None], scores.argmin(axis=1)[:, None])
-    partners += np.arange(0, scores.size, scores.shape[1])[:, None]
-    after, before = np.sqrt(np.fmax(np.exp([logs, logs - jumps]) - profile.offset, 0))
-    own, crossed = np.abs(after - before), np.abs(after - before.take(partners))
-    crossed += np.abs(after.take(partners) - before)
-    margins = hours.noise * (after + before) / 2 + 1e-6
-    gains = np.log((2 * np.minimum(own, own.take(partners)) + margins) / (crossed + margins))
-    return [np.arcsinh(np.abs(scores.take(partners))) - 2, np.maximum(gains, -1)]
+    scores = _zero_nan(jumps / noise) + 0 * offset  # NaN in a padded column
+    after, before = (np.sqrt(np.fmax(np.exp(x) - offset, 0)) for x in (logs, logs - jumps))
+    own = np.abs(after - before)
+    # The first column with the highest score, and the first with the lowest.
+    signed, columns = _stack_rows([scores, -scores]), np.arange(len(offset), dtype=np.float32)
+    is_extreme = signed == np.fmax.reduce(signed, axis=2, keepdims=True)
+    is_first = columns == np.where(is_extreme, columns, np.inf).min(axis=2, keepdims=True)
+    candidates = _stack_rows([scores, after, before, own])[:, None]
+    extremes = np.where(is_first[:, :, None], candidates, 0).sum(axis=3, keepdims=True)
+    partners = np.where(scores[:, None] < 0, extremes[:, 0], extremes[:, 1])
+    partner_scores, partner_after, partner_before, partner_own = partners.transpose(1, 0, 2)
+    crossed = np.abs(after - partner_before) + np.abs(partner_after - before)
+    margins = noise * (after + before) / 2 + 1e-6
+    gains = np.log((2 * np.minimum(own, partner_own) + margins) / (crossed + margins))
+    return [_compute_arcsinh(np.abs(partner_scores)) - 2, np.maximum(gains, -1)]

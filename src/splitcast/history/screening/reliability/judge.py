@@ -11,6 +11,8 @@ import numpy as np
 from splitcast.history.screening.reliability import network
 from splitcast.history.screening.reliability.doubts import EARLIER_DAYS, TODAY, YESTERDAY, Doubts
 from splitcast.history.screening.reliability.features import Description
+from splitcast.history.screening.reliability.groups import run_groups
+from splitcast.model.compiler.executor import CompiledFunction
 from splitcast.schema.arrays import Booleans, Floats, Integers, fill_forward
 from splitcast.schema.time_grid import DAY_S
 
@@ -23,6 +25,14 @@ MAX_MASKED_S = DAY_S  # after which the readings of an episode are a new level, 
 FULL_FAULT_SHARE = 0.015  # of the other detectors' bins, from which the odds apply unscaled
 SHARE_EXPONENT = 8.0
 MEMORY_DAYS = 7  # of that share
+
+
+def _trace_network(features: Floats, states: Floats) -> list[Floats]:
+    logits, memories = network.run_network(network.load_weights(), features, states)
+    return [np.concatenate([memory[:, None] for memory in memories], 1), logits]
+
+
+_compiled_network = CompiledFunction(_trace_network)
 
 
 def begin_day(doubts: Doubts, bin_s: int) -> Doubts:
@@ -43,8 +53,8 @@ def judge_bins(
     doubts: Doubts, description: Description, start_times: Integers, bin_s: int
 ) -> tuple[Booleans, Doubts]:
     """Return which bins [bin, D] to mask, and doubts after them."""
-    weights, is_judged = network.load_weights(), description.is_judged
-    logits, memories = network.run_network(weights, description.features, doubts.states)
+    is_judged = description.is_judged
+    (logits,), states = run_groups(_compiled_network, [description.features], doubts.states)
     fault_logits, mask_logits = logits[:, network.FAULT_OUTPUT], logits[:, network.MASK_OUTPUT]
     is_eligible = is_judged & ~description.is_exempt
     is_likely = is_eligible & ((fault_logits > 0) | (mask_logits > 0) | description.is_distant)
@@ -74,7 +84,7 @@ def judge_bins(
     is_masked = fill_forward(is_masked, is_judged, doubts.is_masked)[1:]
     return is_masked, Doubts(
         description.averages,
-        np.stack([memory[-1] for memory in memories]),
+        states,
         np.where(is_judged[newest], probabilities, doubts.probabilities),
         np.where(is_judged[newest], outcomes, doubts.outcomes),
         is_masked[-1].copy(),

@@ -54,7 +54,7 @@ def run_network(
 
     states [LAYER_COUNT, WIDTH, D] are the last rows of the memories of the bins before these.
     """
-    zeros = np.zeros_like(states[0])  # NumPy vectorizes the maximum only with an array
+    zeros = np.zeros(states.shape[1:], np.float32)  # NumPy vectorizes a maximum only with an array
     hidden, memories = np.maximum(weights["input"] @ features, zeros), []
     for layer in range(LAYER_COUNT):
         # The augmented assignments overwrite an array, and replace a tensor.

@@ -34,11 +34,12 @@ class Profile(NamedTuple):
     peers: Integers  # [PEER_COUNT, D] the most similar detectors first; D if there is none
     correlations: Floats  # [PEER_COUNT, D]
 
-    def read_hours(self, fractional_hours: Floats) -> Hours:
-        """Return the values at hours of the day [bin], with an interpolated level."""
-        hours = Hours(*self.hours[(2 * fractional_hours).astype(np.int64)].swapaxes(0, 1))
-        offsets = (fractional_hours % 1 - 0.5).astype(np.float32)
-        return hours._replace(level=hours.level + offsets[:, None] * hours.slope)
+    def read_hours(self, fractional_hours: Floats) -> Floats:
+        """Return [bin, field of Hours, D] at hours of the day [bin], with an interpolated level."""
+        values = self.hours.take((2 * fractional_hours).astype(np.int64), axis=0)
+        level, slope = values[:, 0], values[:, 1]
+        level += (fractional_hours % 1 - 0.5).astype(np.float32)[:, None] * slope
+        return values
 
 
 def build_profile(
