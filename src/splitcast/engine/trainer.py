@@ -4,12 +4,12 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from splitcast.compiler.executor import CompiledFunction
 from splitcast.engine.neighbor import Neighbor
 from splitcast.engine.shedding import UpdateShedder
 from splitcast.engine.stash import Stash, StashEntry
 from splitcast.history.history import History
 from splitcast.history.site_history import SiteHistory
-from splitcast.model.compiler.executor import CompiledFunction
 from splitcast.model.site_model import SiteModel, TrainResult
 from splitcast.protocol.batch_schedule import (
     get_batch_number,

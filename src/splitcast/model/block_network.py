@@ -7,11 +7,11 @@ from typing import Any, cast
 
 import numpy as np
 
+from splitcast.compiler.executor import CompiledFunction
 from splitcast.history.baselines import predict_typical
 from splitcast.history.congestion import CONGESTED_RATIO
 from splitcast.history.history import History
 from splitcast.model import network
-from splitcast.model.compiler.executor import CompiledFunction
 from splitcast.model.correlations import build_pairs, create_sums
 from splitcast.model.encoder_inputs import pack_encoder_inputs
 from splitcast.model.features import Inputs, compute_interval_factors

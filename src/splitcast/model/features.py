@@ -12,9 +12,9 @@ from itertools import accumulate
 
 import numpy as np
 
+from splitcast.compiler.executor import CompiledFunction
+from splitcast.compiler.padding import pad_columns
 from splitcast.history.congestion import CONGESTED_RATIO
-from splitcast.model.compiler.executor import CompiledFunction
-from splitcast.model.compiler.padding import pad_columns
 from splitcast.model.window import (
     COLUMN_COUNT,
     COVARIATE_LAGS,

@@ -12,7 +12,7 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
-from splitcast.model.compiler.executor import CompiledFunction, allocate_aligned
+from splitcast.compiler.executor import CompiledFunction, allocate_aligned
 from splitcast.model.config import ModelConfig
 from splitcast.schema.array_updates import add_change, freeze_array, freeze_update, move_values
 from splitcast.schema.arrays import Floats

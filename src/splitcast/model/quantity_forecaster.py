@@ -5,10 +5,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from splitcast.compiler.executor import CompiledFunction
 from splitcast.model import network
 from splitcast.model.blend import BlendWeights, MemberForecasts
 from splitcast.model.block_network import BlockInputs, BlockNetwork
-from splitcast.model.compiler.executor import CompiledFunction
 from splitcast.model.correlations import build_pairs
 from splitcast.model.network import Attention, MemberInputs, Slots, Weights
 from splitcast.model.parameters import MEMBERS, Tensors, select_member

@@ -5,12 +5,12 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
+from splitcast.compiler.executor import allocate_aligned
 from splitcast.history.history import History
 from splitcast.history.site_history import SiteHistory
 from splitcast.model.batches import Batch
 from splitcast.model.block_model import BlockModel, SharedMember
 from splitcast.model.block_schedule import BlockSchedule
-from splitcast.model.compiler.executor import allocate_aligned
 from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import ServingWeights
 from splitcast.model.online_encoder import OnlineEncoder

@@ -10,10 +10,10 @@ from pathlib import Path
 
 import uvloop
 
+from splitcast.compiler.loops import list_supported_targets
+from splitcast.compiler.machine_code import load_entry_point
 from splitcast.engine.model_settings import parse_model_settings
 from splitcast.errors import SplitcastError
-from splitcast.model.compiler.loops import list_supported_targets
-from splitcast.model.compiler.machine_code import load_entry_point
 from splitcast.release import pin_release
 from splitcast.server.configuration_loader import load_documents
 from splitcast.server.configuration_watcher import ConfigurationWatcher

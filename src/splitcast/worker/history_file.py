@@ -324,7 +324,7 @@ def _compute_key(block: History) -> bytes:
 @cache
 def _compute_code_digest() -> bytes:
     digest = xxhash.xxh3_128(np.__version__.encode())
-    for package in ("history", "schema"):
+    for package in ("compiler", "history", "schema"):
         for path in sorted(list_package_files(PACKAGE_DIRECTORY / package)):
             digest.update(read_package_file(path))
     digest.update(read_package_file(Path(__file__)))

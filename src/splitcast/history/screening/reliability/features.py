@@ -10,10 +10,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from splitcast.compiler.executor import CompiledFunction
 from splitcast.history.screening.reliability.groups import run_groups
 from splitcast.history.screening.reliability.network import FEATURE_COUNT, run_recurrence
 from splitcast.history.screening.reliability.profile import PEER_COUNT, Hours, Profile
-from splitcast.model.compiler.executor import CompiledFunction
 from splitcast.schema.arrays import Booleans, Floats, compute_quantiles, fill_forward
 from splitcast.schema.time_grid import DAY_S, HOUR_S, LABEL_S
 

@@ -6,8 +6,8 @@ are screened together.
 
 import numpy as np
 
-from splitcast.model.compiler.executor import CompiledFunction
-from splitcast.model.compiler.padding import compute_padded_width, pad_columns
+from splitcast.compiler.executor import CompiledFunction
+from splitcast.compiler.padding import compute_padded_width, pad_columns
 from splitcast.schema.arrays import Floats
 
 GROUP_LENGTH = 6  # bins; a post with late readings rarely needs more

@@ -8,11 +8,11 @@ detour. journal/reading-reliability.md has the measurements of the constants.
 
 import numpy as np
 
+from splitcast.compiler.executor import CompiledFunction
 from splitcast.history.screening.reliability import network
 from splitcast.history.screening.reliability.doubts import EARLIER_DAYS, TODAY, YESTERDAY, Doubts
 from splitcast.history.screening.reliability.features import Description
 from splitcast.history.screening.reliability.groups import run_groups
-from splitcast.model.compiler.executor import CompiledFunction
 from splitcast.schema.arrays import Booleans, Floats, Integers, fill_forward
 from splitcast.schema.time_grid import DAY_S
 

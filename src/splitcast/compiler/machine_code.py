@@ -18,7 +18,7 @@ from pathlib import Path
 
 import xxhash
 
-from splitcast.model.compiler.loops import Target
+from splitcast.compiler.loops import Target
 from splitcast.release import read_package_file
 
 CHECKSUM_SIZE = 16

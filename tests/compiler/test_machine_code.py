@@ -5,9 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from splitcast.model.compiler import machine_code
-from splitcast.model.compiler.loops import list_supported_targets
-from splitcast.model.compiler.machine_code import read_machine_code
+from splitcast.compiler import machine_code
+from splitcast.compiler.loops import list_supported_targets
+from splitcast.compiler.machine_code import read_machine_code
 
 TARGET = list_supported_targets()[0]
 OTHER_TARGET = TARGET._replace(features="")
@@ -75,7 +75,7 @@ def test_process_without_a_cache_or_a_c_compiler_runs_the_code_and_never_loads_l
     (tmp_path / "file").touch()
     script = """
 import numpy as np
-from splitcast.model.compiler.executor import CompiledFunction
+from splitcast.compiler.executor import CompiledFunction
 print(CompiledFunction(lambda x: [x @ x]).run(np.ones((3, 3), np.float32))[0].sum())
 print("libllvmlite" in open("/proc/self/maps").read())
 """

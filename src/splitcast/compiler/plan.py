@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 from itertools import pairwise
 
-from splitcast.model.compiler.trace import Buffer, Call, View
+from splitcast.compiler.trace import Buffer, Call, View
 
 ALIGNMENT = 64
 

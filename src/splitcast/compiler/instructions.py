@@ -11,8 +11,8 @@ from operator import mul
 
 import numpy as np
 
-from splitcast.model.compiler.loops import Loop, Target
-from splitcast.model.compiler.trace import Array, Buffer, Call
+from splitcast.compiler.loops import Loop, Target
+from splitcast.compiler.trace import Array, Buffer, Call
 
 INSTRUCTION_LENGTH = 25
 

@@ -4,7 +4,7 @@ from functools import partial
 import numpy as np
 import pytest
 
-from splitcast.model.compiler.executor import CompiledFunction
+from splitcast.compiler.executor import CompiledFunction
 
 
 def compute_outputs(weights, total, first, second):

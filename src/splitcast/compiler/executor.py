@@ -14,11 +14,11 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import DTypeLike
 
-from splitcast.model.compiler import plan
-from splitcast.model.compiler.instructions import InstructionEncoder
-from splitcast.model.compiler.loops import Target, list_supported_targets
-from splitcast.model.compiler.machine_code import load_entry_point
-from splitcast.model.compiler.trace import Array, Trace, get_address
+from splitcast.compiler import plan
+from splitcast.compiler.instructions import InstructionEncoder
+from splitcast.compiler.loops import Target, list_supported_targets
+from splitcast.compiler.machine_code import load_entry_point
+from splitcast.compiler.trace import Array, Trace, get_address
 
 MAX_PROGRAM_COUNT = 1024  # per function. One takes 2 to 30 KB.
 

@@ -5,8 +5,8 @@ from functools import partial
 import numpy as np
 import pytest
 
-from splitcast.model.compiler.executor import CompiledFunction
-from splitcast.model.compiler.loops import list_supported_targets
+from splitcast.compiler.executor import CompiledFunction
+from splitcast.compiler.loops import list_supported_targets
 
 pytestmark = pytest.mark.parametrize(
     "target", list_supported_targets(), ids=lambda target: target.features
