@@ -1,6 +1,8 @@
 """Running sites pull feeds, in a process of their own, through crashes and failovers."""
 
 import json
+import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -27,6 +29,13 @@ time = "t"
 time_position = "start"
 period = 60
 flow = {value = "rate", unit = "veh/h"}
+"""
+# The worker is forked from the server, and so inherits the replaced method.
+ENDLESS_SCREENING_PROGRAM = """
+import runpy, threading
+from splitcast.worker.runtime import SiteRuntime
+SiteRuntime.update_history = lambda _: threading.Event().wait()
+runpy.run_module("splitcast", run_name="__main__")
 """
 
 
@@ -104,6 +113,22 @@ def test_site_pulls_a_url_and_keeps_a_correction_across_a_crash(tmp_path):
             run_command(*command, "--delete")
             wait_until(lambda: not list_source_processes(server.pid))
     assert "source_malformed" in log_path.read_text() and SECRET not in log_path.read_text()
+
+
+def test_site_pulls_while_it_screens_its_history(tmp_path):
+    """That takes minutes at a large site, and a feed may keep only its newest readings."""
+    site = build_inventory(create_two_site_region(tmp_path))[0]
+    rows = format_rows({int(time.time()) // 60 * 60 - 600: 501})
+    with run_feed_server(lambda _: format_reply(rows)) as feed:
+        options = "--url", feed.url + "/?key={{key}}", "--every", 0.2, *write_options(tmp_path)
+        run_command("site", "source", site.directory, "agency", *options)
+        command = sys.executable, "-c", ENDLESS_SCREENING_PROGRAM, "site", "run", site.directory
+        with subprocess.Popen(command) as server:
+            try:
+                wait_for_polls(feed)
+                assert read_flows(site) == [501]
+            finally:
+                server.kill()
 
 
 @needs_mosquitto

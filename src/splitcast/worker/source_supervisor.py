@@ -47,9 +47,13 @@ class SourceSupervisor:
     def __init__(self, host: SourceHost) -> None:
         self._host = host
         self._threads: dict[str, _SourceThread] = {}
+        self._check_time = 0.0
 
     def start_sources(self) -> None:
-        """Call it after a change of the configuration or the role. A thread ends by itself."""
+        """Call it regularly. It acts once per CHECK_PERIOD_S, and a thread ends by itself."""
+        if (now := time.monotonic()) < self._check_time:
+            return
+        self._check_time = now + CHECK_PERIOD_S
         threads = {name: item for name, item in self._threads.items() if item.is_alive()}
         for name in _list_tasks(self._host).keys() - threads.keys():
             threads[name] = _SourceThread(self._host, name)

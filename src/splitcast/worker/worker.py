@@ -112,16 +112,13 @@ class Worker(WorkerInterface):
         """Run until `is_stopping` is set. Only this thread uses the engine."""
         while not self.is_stopping:
             self._loop.run_pass()
+            self._sources.start_sources()  # a pass of the maintenance may take minutes
         self._runtime.recording_delay_s = 0  # the current origin has been served
         self._publisher.publish_state()
 
     def maintain_readings(self) -> None:
         maintenance = Maintenance(self._backend, self._runtime, self._readings, self._monitor)
-        maintenance.run_passes(self._failures, self._finish_maintenance)
-
-    def _finish_maintenance(self) -> None:
-        self._sources.start_sources()
-        self._publisher.expire_status()
+        maintenance.run_passes(self._failures, self._publisher.expire_status)
 
     def _store_pull(self, source: str, message: StoreSubmission) -> None:
         backend = self._backend
