@@ -3,6 +3,7 @@
 import os
 import time
 from contextlib import suppress
+from glob import glob
 
 import psutil
 
@@ -12,9 +13,12 @@ EXIT_TIMEOUT_S = 60.0
 def list_descendants(pid: int) -> list[psutil.Process]:
     """Unlike psutil's `children`, this reads no other process's entry, of which there are 800."""
     descendants = []
-    with suppress(OSError, psutil.NoSuchProcess), open(f"/proc/{pid}/task/{pid}/children") as file:
-        for child_pid in map(int, file.read().split()):
-            descendants += [psutil.Process(child_pid), *list_descendants(child_pid)]
+    # Each thread has its own children, and those of the main thread come first.
+    for path in sorted(glob(f"/proc/{pid}/task/*/children"), key=lambda x: f"task/{pid}/" not in x):
+        with suppress(OSError), open(path) as file:
+            for child_pid in map(int, file.read().split()):
+                with suppress(psutil.NoSuchProcess):
+                    descendants += [psutil.Process(child_pid), *list_descendants(child_pid)]
     return descendants
 
 

@@ -5,6 +5,7 @@ import os
 import sys
 import time
 import tomllib
+import traceback
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass
@@ -155,14 +156,12 @@ class NationalRun:
         ):
             self._feed.resume_interrupted_site()
             time.sleep(SETTLE_S)
-            for index, (name, duration_s) in enumerate(options.scenarios):
-                deployment.scenario_name = f"{index + 1}:{name}"
-                print_progress(deployment.scenario_name)
-                with probe_levels(deployment, self._probe_rounds[index]):
-                    SCENARIOS[name].inject_fault(deployment, duration_s)
-                    self._wait_for_recovery()
-                    time.sleep(SETTLE_S)
-                deployment.record_statuses()
+            try:
+                for index, (name, duration_s) in enumerate(options.scenarios):
+                    self._run_scenario(index, name, duration_s)
+            except (OSError, RuntimeError):  # the record so far is still checked
+                problem = traceback.format_exc()
+                deployment.add_result("record", "every scenario runs", self._roles.hub, problem)
             deployment.scenario_name = "end"
             for process in load.processes:
                 process.terminate()
@@ -201,6 +200,16 @@ class NationalRun:
             description = "adding or retiring a detector takes at most 10 s, also during a fault"
             self.deployment.add_result("target", description, site.site, problem)
 
+    def _run_scenario(self, index: int, name: str, duration_s: float) -> None:
+        deployment = self.deployment
+        deployment.scenario_name = f"{index + 1}:{name}"
+        print_progress(deployment.scenario_name)
+        with probe_levels(deployment, self._probe_rounds[index]):
+            SCENARIOS[name].inject_fault(deployment, duration_s)
+            self._wait_for_recovery()
+            time.sleep(SETTLE_S)
+        deployment.record_statuses()
+
     def _list_started_changes(self) -> list[DetectorChange]:
         return [change for change in self._changes if change.started_at < math.inf]
 
@@ -233,7 +242,7 @@ class NationalRun:
 
         start = get_time()
         wait_until(poll_replicas, self._options.recovery_timeout_s)
-        print_progress(f"  all sites and replicas were polled after {get_time() - start:.1f} s")
+        print_progress(f"  recovered after {get_time() - start:.1f} s")
         description = "every site and replica serves and takes posts again after a fault"
         problem = pending and f"not {[replica.name for replica in pending]}"
         self.deployment.add_result("report", description, self._roles.hub, problem)
