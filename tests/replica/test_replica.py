@@ -10,7 +10,7 @@ from contextlib import ExitStack, closing
 from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
-from unittest.mock import MagicMock
+from unittest.mock import MagicMock, Mock
 
 import pytest
 from msgspec import msgpack
@@ -126,6 +126,26 @@ def post_flow(flow, timestamp=START):
 def read_flow(replica, timestamp=START):
     (block,) = replica.readings.read_blocks(timestamp, end=timestamp + 60)
     return block.values["flow"][0, block.detector_ids.index("a0")]
+
+
+@pytest.mark.parametrize(
+    ("is_takeover", "is_loaded", "expected_counts"),
+    [(True, False, [0, 1]), (True, True, [1, 1]), (False, False, [1, 1])],
+)
+def test_loading_successor_keeps_the_inherited_forecast_for_a_while(
+    monkeypatch, is_takeover, is_loaded, expected_counts
+):
+    runtime, start_counts = Mock(network=None), []
+    runtime.loader.history.blocks = [Mock(is_loaded=is_loaded)]
+    runtime.engine.recovery.remembered_record.epoch = 0
+    role = ReplicaRole(Mock(call_method=lambda _: is_takeover), Mock(), runtime, Mock(), Mock())
+    role.get_lease, role._can_start_engine, role.role_changed = lambda: (1, 99.0), bool, Mock()
+    monkeypatch.setattr("splitcast.replica.role.request_maintenance", list)
+    for now in (0.0, 15.0):
+        monkeypatch.setattr("splitcast.replica.role.read_monotonic", lambda now=now: now)
+        role.wait_for_training(Mock(), Mock())
+        start_counts.append(runtime.start_training.call_count)
+    assert start_counts == expected_counts
 
 
 def test_step_is_saved_only_once_a_majority_has_written_it(trainer, monkeypatch):

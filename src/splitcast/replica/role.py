@@ -22,6 +22,7 @@ from splitcast.replica.commands import (
     decode_checkpoint,
 )
 from splitcast.replica.replica import TRAINER_LEASE, Replica, RoleListener
+from splitcast.replication.health import FAULT_RETENTION_S
 from splitcast.replication.messages import Step
 from splitcast.schema.forecast import Forecast
 from splitcast.settings.site_configuration import SiteConfiguration
@@ -34,6 +35,7 @@ from splitcast.worker.runtime import SiteRuntime, TrainingEndedError
 from splitcast.worker.worker_backend import request_maintenance
 
 FOLLOWER_POLL_PERIOD_S = 1.0
+LOADING_DELAY_S = FAULT_RETENTION_S + 2  # in which a loaded voter gets over a recent fault
 
 logger = logging.getLogger(__name__)
 
@@ -62,6 +64,7 @@ class ReplicaRole(RoleListener):
         self._loss_lock = threading.Lock()
         self._isolation = 0, False  # as last reported, with the epoch
         self._is_loading: bool | None = None  # as last reported
+        self._start_time = 0, 0.0  # of the engine while the history is loading, with the epoch
         self._encoder = PublicationEncoder()
         self._checkpoint_encoder = CheckpointEncoder()  # `Replica.commit_step` has its decoder
         self._publication_coder = ChangedPartsCoder()
@@ -90,7 +93,7 @@ class ReplicaRole(RoleListener):
         epoch, expiry = self.get_lease()
         if self.epoch and epoch != self.epoch:
             self._stop_training()
-        if not epoch or not (self.epoch or self._can_start_engine(configuration)):
+        if not epoch or not (self.epoch or self._may_start_engine(epoch, configuration)):
             self.role_changed.wait(FOLLOWER_POLL_PERIOD_S)
             self._record_served_forecast()
             return None
@@ -157,6 +160,16 @@ class ReplicaRole(RoleListener):
             if is_loading != self._is_loading:
                 self._is_loading = is_loading
                 self._channel.send_notification(Replica.report_loading, is_loading)
+
+    def _may_start_engine(self, epoch: int, configuration: SiteConfiguration) -> bool:
+        """Until a loaded voter takes over, the predecessor's forecast is better than null ones."""
+        if self._is_loading:
+            if self._start_time[0] != epoch:
+                delay_s = LOADING_DELAY_S if self._channel.call_method(Replica.is_takeover) else 0
+                self._start_time = epoch, read_monotonic() + delay_s
+            if read_monotonic() < self._start_time[1]:
+                return False
+        return self._can_start_engine(configuration)
 
     def _can_start_engine(self, configuration: SiteConfiguration) -> bool:
         """Other replicas may have a weights file that this one lacks, or an intact peer key."""
