@@ -9,9 +9,11 @@ from weakref import WeakMethod
 
 import numpy as np
 
+from splitcast.history.deferral import DeferredReadings, start_deferral
 from splitcast.history.feed_health import FeedHealth
 from splitcast.history.periods import Period, mark_periods, resolve_annotations
 from splitcast.history.reports import ScreeningReport, Span, find_flag_start, find_suspect_spans
+from splitcast.history.ring import Ring
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause
 from splitcast.history.screening.closures import find_nearby_detectors
@@ -51,6 +53,8 @@ class History:
         self.detector_ids = tuple(detector_ids)
         self.grid = TimeGrid(parameters)
         self.version = 0
+        self.deferred: DeferredReadings | None = None  # None if all readings are screened
+        self.deferral_count = 0  # of the writes that were deferred, and so kept the version
         self.is_loaded = True  # false while its stored readings are still being loaded
         self.latest_timestamp: int | None = None
         self.annotations: Sequence[Annotation] = ()
@@ -85,15 +89,33 @@ class History:
         """Merge block. NaN values, unknown detectors and rows before the window are ignored."""
         self.add_blocks([block])
 
-    def try_add_readings(self, block: ReadingBlock, timeout_s: float = 0) -> bool:
-        """Like add_readings, but return False if another thread is writing for timeout_s."""
+    def try_add_readings(
+        self, block: ReadingBlock, timeout_s: float = 0, may_defer: bool = False
+    ) -> bool:
+        """Like add_readings, but return False if another thread is writing for timeout_s.
+
+        With may_defer, readings that resemble the recent ones are screened only with the next
+        other change, or by screen_deferred_readings.
+        """
         if not self._write_lock.acquire(timeout=timeout_s):
             return False
         try:
-            self.add_readings(block)
+            if not (may_defer and self._defer_readings(block)):
+                self.add_readings(block)
         finally:
             self._write_lock.release()
         return True
+
+    def screen_deferred_readings(self) -> DeferredReadings | None:
+        """Return them if their screening has had the expected result. It waits for no writer."""
+        if self.deferred is None or not self._write_lock.acquire(blocking=False):
+            return None
+        try:
+            if deferred := self.deferred:
+                self._publish_changes()
+            return deferred if deferred and deferred.is_confirmed(self._readings) else None
+        finally:
+            self._write_lock.release()
 
     def add_blocks(self, blocks: Iterable[ReadingBlock]) -> None:
         """Merge blocks. Corrections of many days are screened once, after the last block."""
@@ -218,6 +240,7 @@ class History:
         if not (includes_saved or self.has_unsaved_days):
             return None
         with self._write_lock:
+            self.screen_deferred_readings()
             snapshot = self._readings.snapshot  # which a block without readings has not used
             snapshot = snapshot or self._readings.screener.create_snapshot(self.detector_ids)
         return encode_snapshot(snapshot) if snapshot.checkpoints else None
@@ -256,6 +279,14 @@ class History:
             return np.full((*end_times.shape, len(self.detector_ids)), np.nan, np.float32)
         means = ring.read_rows(end_times // self.grid.interval_s - 1)
         return means.astype(np.float32, copy=False)
+
+    def get_mean_ring(self, quantity: Quantity) -> Ring:
+        """Return the ring of read_means, by the last row of each bin. Do not write to it."""
+        return self._readings.means[quantity]
+
+    def get_hour_mean_ring(self) -> Ring:
+        """Return the ring of read_hour_means, by the last bin of each hour. Do not write to it."""
+        return self._readings.hour_means
 
     def read_usable_rows(self, rows: Integers, quantity: Quantity) -> Floats:
         """Return [*rows.shape, D]: the readings that read_means averages, and otherwise NaN."""
@@ -417,7 +448,25 @@ class History:
             if self._readings.has_past_change:
                 self._readings.has_past_change, self.past_results = False, {}
             self.version += 1
+            self.deferred = None
             self._health = None  # which would keep replaced readings in memory
+
+    def _defer_readings(self, block: ReadingBlock) -> bool:
+        """Write block, and screen it only if that cannot wait. Return whether it is written."""
+        rows, values = self._align_block(block)
+        deferred = self.deferred or start_deferral(self._readings, self.version)
+        if not (len(rows) and deferred and deferred.can_defer_rows(rows)):
+            return False
+        if (writes := self._concurrent_writes) is not None:
+            writes.append((rows, values))
+        self._readings.write_rows(rows, values, is_deferred=True)
+        if deferred := deferred.add_rows(self._readings, range(rows.item(0), rows.item(-1) + 1)):
+            self.latest_timestamp = self._readings.targets.latest_row * self.grid.interval_s
+            self.deferred = deferred
+            self.deferral_count += 1
+        else:
+            self._publish_changes()
+        return True
 
     def _update_copy(self, update: Callable[[ScreenedReadings], object]) -> None:
         """Apply update to a copy of the readings, screen that, and replace the readings by it."""

@@ -1,6 +1,7 @@
 """A ring buffer of per-detector values, addressed by row number (timestamp // interval_s)."""
 
 import threading
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -104,6 +105,34 @@ class Ring:
             rows = np.arange(rows.start, rows.stop)
         ages = (self.latest_row - rows).view(np.uint64)
         return np.where(ages < len(self._values) - 1, rows % self.capacity, -1)
+
+
+def gather_columns(rings: Sequence[Ring], rows: Integers, columns: Sequence[Integers]) -> Floats:
+    """Return [*rows.shape, all columns]: the given columns of each ring, as float32.
+
+    The rings have one capacity. This costs far less than a read of each.
+    """
+    indices: dict[int, Integers | slice] = {}  # by latest_row
+    parts: dict[int, list[NDArray[Any]]] = {}  # by denominator
+    positions: dict[int, list[int]] = {}
+    count = 0
+    for ring, ring_columns in zip(rings, columns, strict=True):
+        with ring._lock:
+            if ring.latest_row not in indices:
+                indices[ring.latest_row] = ring._find_indices(rows.ravel())
+            values, ring_indices = ring._values, indices[ring.latest_row]
+            parts.setdefault(ring._denominator, []).extend(
+                [values[ring_indices, column] for column in ring_columns.tolist()]
+            )
+            positions.setdefault(ring._denominator, []).extend(
+                range(count, count := count + len(ring_columns))
+            )
+    gathered = np.empty((rows.size, count), np.float32)
+    for denominator, items in parts.items():
+        stored = np.array(items).T
+        decoded = _decode_values(stored, denominator) if denominator else stored
+        gathered[:, positions[denominator]] = decoded
+    return gathered.reshape(*rows.shape, count)
 
 
 def _decode_values(codes: NDArray[np.uint16], denominator: int) -> Floats:

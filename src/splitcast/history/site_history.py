@@ -67,7 +67,8 @@ class SiteHistory:
 
     @property
     def version(self) -> int:
-        return sum([block.version for block in self.blocks])
+        """Unlike that of a block, it also changes with each deferred write."""
+        return sum([block.version + block.deferral_count for block in self.blocks])
 
     @property
     def latest_timestamp(self) -> int | None:

@@ -5,7 +5,7 @@ or the slots that it attends to have changed.
 """
 
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import NamedTuple
 
@@ -20,7 +20,7 @@ from splitcast.model.edge_layout import SLOT_COUNT
 from splitcast.model.encoder_inputs import ChunkInputs
 from splitcast.model.live_inputs import LiveInputCache, LiveInputs, join_blocks
 from splitcast.model.network import CHANNEL_COUNT, LIVE_CHANNEL_COUNT, Weights
-from splitcast.model.quantity_forecaster import QuantityForecaster
+from splitcast.model.quantity_forecaster import MAX_ROUNDED_COUNT, QuantityForecaster
 from splitcast.model.shared_shift import is_shift_shared
 from splitcast.model.split_network import SplitNetwork, arrange_slots
 from splitcast.schema.arrays import Booleans, Floats
@@ -85,6 +85,7 @@ class _CachedPrediction(NamedTuple):
     key: object
     received: _Received
     blocks: list[Prediction | None]
+    joined: Prediction  # without the corrections
     prediction: Prediction
 
 
@@ -131,8 +132,10 @@ class Forecaster:
             for index, inputs in enumerate(encoding.live.blocks)
         ]
         is_unchanged = cached and cached.blocks == blocks
-        prediction = cached.prediction if cached and is_unchanged else self._join_blocks(blocks)
-        self._predictions[has_neighbors] = _CachedPrediction(key, received, blocks, prediction)
+        joined = cached.joined if cached and is_unchanged else self._join_blocks(blocks)
+        prediction = _apply_corrections(joined, encoding.live)
+        entry = _CachedPrediction(key, received, blocks, joined, prediction)
+        self._predictions[has_neighbors] = entry
         return prediction
 
     def _encode_chunks(self, quantity: Quantity, chunks: list[ChunkInputs | None]) -> Floats:
@@ -208,3 +211,20 @@ class Forecaster:
             join_field("congestion") if has_speed else None,
             members,
         )
+
+
+def _apply_corrections(prediction: Prediction, live: LiveInputs) -> Prediction:
+    """Move the values within their intervals, which stay until the blocks are refreshed."""
+    if not (corrections := live.joined_corrections):
+        return prediction
+    values, target = prediction.values + corrections[0], live.site.quantities[0]
+    if target == "flow":
+        rows_per_bin = live.history.grid.rows_per_bin
+        counts = values * rows_per_bin
+        np.divide(np.rint(counts), rows_per_bin, values, where=counts < MAX_ROUNDED_COUNT)
+    values = values.clip(prediction.lower, prediction.upper)
+    np.copyto(values, prediction.values, where=corrections[0] == 0)
+    speed = values if target == "speed" else prediction.speed
+    if target != "speed" and speed is not None:
+        speed = np.maximum(speed + corrections[1], 0)
+    return replace(prediction, values=values, speed=speed)

@@ -2,17 +2,20 @@
 
 One call refreshes a bounded number of blocks, so that a large change cannot stall the steps. Until
 their turn, the other blocks keep the inputs of earlier readings. All have one origin: the previous
-one stays until every block has inputs for the next.
+one stays until every block has inputs for the next. Readings whose screening is deferred refresh no
+block. The `ColumnPass` follows them until the block's next refresh, which screens them.
 """
 
 from dataclasses import dataclass
 from functools import cached_property
+from operator import is_not
 
 import numpy as np
 
 from splitcast.history.history import History
 from splitcast.history.site_history import SiteHistory
 from splitcast.model.block_network import BlockInputs, list_quantities
+from splitcast.model.column_pass import ColumnPass
 from splitcast.model.encoder_inputs import ChunkInputs
 from splitcast.model.split_network import SplitNetwork
 from splitcast.schema.arrays import Floats
@@ -28,6 +31,17 @@ class LiveInputs:
     chunks: dict[Quantity, list[ChunkInputs | None]]  # of the quantities that any block has
     latest_reading: int | None  # of a version of the history that all blocks have reached
     is_complete: bool  # it has the requested origin, and the newest readings
+    corrections: tuple[Floats | None, ...]  # by block, from `ColumnPass.get_correction`
+
+    @cached_property
+    def joined_corrections(self) -> list[Floats]:
+        """[detector, horizon] for each of the site's quantities, or none without a correction"""
+        if all(item is None for item in self.corrections):
+            return []
+        return [
+            join_blocks(self.site, [x if x is None else x[index] for x in self.corrections], 0)
+            for index in range(len(self.site.quantities))
+        ]
 
     @cached_property
     def typical(self) -> Floats:
@@ -35,10 +49,10 @@ class LiveInputs:
         return join_blocks(self.site, [block.typical if block else None for block in self.blocks])
 
 
-def join_blocks(site: SplitNetwork, arrays: list[Floats | None]) -> Floats:
-    """[D, horizon] per block, or None for NaN -> [detector, horizon] in the site's order"""
+def join_blocks(site: SplitNetwork, arrays: list[Floats | None], default: float = np.nan) -> Floats:
+    """[D, horizon] per block, or None for `default` -> [detector, horizon] in the site's order"""
     filled = [
-        np.full((len(columns), len(HORIZONS_MIN)), np.nan, np.float32) if item is None else item
+        np.full((len(columns), len(HORIZONS_MIN)), default, np.float32) if item is None else item
         for item, columns in zip(arrays, site.layout.block_columns, strict=True)
     ]
     return np.concatenate(filled).take(site.layout.joined_indexes, axis=0)
@@ -56,6 +70,9 @@ class LiveInputCache:
         self._round: set[int] = set()
         self._round_reading: int | None = None
         self._latest_reading: int | None = previous._latest_reading if previous else None
+        self._column_pass: ColumnPass = ColumnPass(
+            split_network, previous._column_pass if previous else None
+        )
 
     def get_inputs(
         self, history: SiteHistory | History, origin: int, block_limit: int | None
@@ -76,24 +93,29 @@ class LiveInputCache:
         self._round.intersection_update(remaining)
         served = self._list_inputs(history, self._served_origin)
         blocks = self._list_inputs(history, origin)
-        if any(old and not new for old, new in zip(served, blocks, strict=True)):
+        is_lacking = any(old and not new for old, new in zip(served, blocks, strict=True))
+        is_corrected = not is_lacking and self._correct_forecasts(blocks, remaining, block_limit)
+        if is_lacking or not (is_corrected or self._served_origin in (origin, None)):
             assert self._served_origin is not None
             origin, blocks = self._served_origin, served
-        elif not self._round:
+            self._correct_forecasts(blocks, [], block_limit)
+        elif is_corrected and not self._round:
             self._latest_reading = self._round_reading if remaining else latest_reading
         if origin != self._served_origin:
             self._served_origin = origin
             for block, inputs in zip(self._network.blocks, blocks, strict=True):
                 block.live_inputs = {origin: inputs} if inputs else {}
-        entry, state = self._entry, (origin, blocks, self._latest_reading, not remaining)
-        if not entry or state != (
-            entry.origin,
-            entry.blocks,
-            entry.latest_reading,
-            entry.is_complete,
+        entry, corrections = self._entry, tuple(map(self._column_pass.get_correction, blocks))
+        state = origin, blocks, self._latest_reading, is_corrected and not remaining
+        if (
+            not entry
+            or state != (entry.origin, entry.blocks, entry.latest_reading, entry.is_complete)
+            or any(map(is_not, corrections, entry.corrections))
         ):
             chunks = self._gather_chunks(history, origin, blocks)
-            entry = LiveInputs(self._network, history, origin, blocks, chunks, *state[2:])
+            entry = LiveInputs(
+                self._network, history, origin, blocks, chunks, *state[2:], corrections
+            )
         self._entry = entry
         return entry
 
@@ -101,8 +123,18 @@ class LiveInputCache:
         self, history: SiteHistory | History, origin: int, block_limit: int
     ) -> list[tuple[int, BlockInputs]]:
         """Refresh blocks for an origin that is not served yet. Return their indexes and inputs."""
-        indexes = self._list_outdated_blocks(history, origin)[:block_limit]
-        return [(index, self._refresh_block(history, index, origin)) for index in indexes]
+        outdated = self._list_outdated_blocks(history, origin)
+        blocks = [(x, self._refresh_block(history, x, origin)) for x in outdated[:block_limit]]
+        self._correct_forecasts(self._list_inputs(history, origin), outdated, block_limit)
+        return blocks
+
+    def _correct_forecasts(
+        self, blocks: tuple[BlockInputs | None, ...], omitted: list[int], block_limit: int | None
+    ) -> bool:
+        """Return whether all `blocks` but the omitted indexes follow their deferred readings."""
+        indexes = sorted({*range(len(blocks))}.difference(omitted))
+        selected = [inputs for index in indexes if (inputs := blocks[index])]
+        return self._column_pass.correct_forecasts(selected, is_limited=block_limit is not None)
 
     def _list_inputs(
         self, history: SiteHistory | History, origin: int | None
@@ -121,7 +153,7 @@ class LiveInputCache:
         outdated = []
         all_inputs = self._list_inputs(history, origin)
         for index, (inputs, block) in enumerate(zip(all_inputs, history.blocks, strict=True)):
-            if block.is_loaded and (inputs is None or inputs.reader.version != block.version):
+            if block.is_loaded and (inputs is None or self._column_pass.needs_block_pass(inputs)):
                 is_past = inputs and inputs.reader.latest_timestamp == block.latest_timestamp
                 outdated.append((bool(is_past), index not in self._round, index))
         return [index for *_, index in sorted(outdated)]
@@ -130,8 +162,11 @@ class LiveInputCache:
         self, history: SiteHistory | History, index: int, origin: int
     ) -> BlockInputs:
         block = self._network.blocks[index]
-        inputs = block.read_live_inputs(history.blocks[index], origin)
         served = {x: y for x, y in block.live_inputs.items() if x == self._served_origin}
+        if screened := history.blocks[index].screen_deferred_readings():
+            for inputs in served.values():
+                self._column_pass.keep_inputs(inputs, screened)
+        inputs = block.read_live_inputs(history.blocks[index], origin)
         block.live_inputs = served | {origin: inputs}
         return inputs
 

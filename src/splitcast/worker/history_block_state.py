@@ -23,6 +23,15 @@ class BlockState:
     saved_timestamp: int | None = None  # its latest_timestamp at the last save
     save_time: float = -MIN_SAVE_PERIOD_S  # monotonic
     has_failed_save: bool = False  # the last one
+    deferral_start: tuple[int, float] | None = None  # the block's version, and a monotonic time
+
+    def observe_deferral(self, block: History, now: float) -> float:
+        """Return the seconds for which these calls have seen deferred readings of one version."""
+        if (deferred := block.deferred) is None:
+            return 0.0
+        if self.deferral_start is None or self.deferral_start[0] != deferred.version:
+            self.deferral_start = deferred.version, now
+        return now - self.deferral_start[1]
 
     def is_save_due(self, latest: int | None) -> bool:
         if latest is None or latest == self.saved_timestamp:

@@ -2,7 +2,8 @@
 
 A change takes the cheapest of four ways, and costs only the blocks whose readings it changes:
 
-- The thread of a post adds its recent readings at once.
+- The thread of a post adds its recent readings at once. If they are scattered over many blocks, it
+  defers the screening of ordinary ones, which the next forecast of the whole block does.
 - `load_changes` adds other readings. Old ones go to a copy of their block, which then replaces it.
 - A block is loaded from its file, and compared with the chunks that have changed since.
 - A block that has lost a reading, has no valid file or gets very many readings is built again.
@@ -11,6 +12,7 @@ Only the first is limited to one post, and it waits for none of the others.
 """
 
 import logging
+import math
 import threading
 import time
 from collections import defaultdict, deque
@@ -51,6 +53,10 @@ MAX_RECENT_AGE_S = 900  # screening usually resumes from a checkpoint just befor
 # It resumes from the start of the day for a later one, which a post may need in a few blocks.
 MAX_LATE_AGE_S, MAX_LATE_BLOCK_COUNT = 2 * HOUR_S, 4
 MAX_RECENT_ROW_COUNT = 64
+MIN_SCATTERED_BLOCK_COUNT = 5  # fewer are screened and forecast within a tenth of a second
+# A new origin usually ends a deferral before this time. Otherwise each pass of the maintenance
+# screens a share of the blocks.
+MAX_DEFERRAL_S, OVERDUE_BLOCK_SHARE = 65.0, 0.25
 RECENT_TIMEOUT_S = 0.25  # for a block that is being copied or saved
 MAX_PENDING_VALUE_COUNT = 32_000_000  # of old readings; the blocks with more are built again
 MIN_PARALLEL_READING_COUNT = 20_000_000  # fewer take a few seconds in one process
@@ -144,8 +150,9 @@ class HistoryLoader:
                 self._recent_version = version
                 if (write := self._store.get_write(version)) and self._collect_recent(write, parts):
                     versions.append(version)
+            is_scattered = len(parts) >= MIN_SCATTERED_BLOCK_COUNT
             added = [
-                block.try_add_readings(merge_blocks(items), RECENT_TIMEOUT_S)
+                block.try_add_readings(merge_blocks(items), RECENT_TIMEOUT_S, is_scattered)
                 for block, items in parts.items()
             ]
             if all(added):
@@ -260,6 +267,13 @@ class HistoryLoader:
                 for state in self._states.values():
                     state.is_outdated = True
             self.update_blocks()
+
+    def screen_overdue_blocks(self) -> None:
+        """Screen the readings that have been deferred for MAX_DEFERRAL_S. Call it regularly."""
+        now = time.monotonic()
+        blocks = [x for x, y in self._states.items() if y.observe_deferral(x, now) > MAX_DEFERRAL_S]
+        for block in blocks[: math.ceil(OVERDUE_BLOCK_SHARE * len(self._states))]:
+            block.screen_deferred_readings()
 
     def save_due_blocks(self) -> None:
         """Save each block once per SAVE_PERIOD_S, and not at the same time as the others."""

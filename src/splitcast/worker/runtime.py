@@ -161,6 +161,7 @@ class SiteRuntime:
         """Load, build and save the blocks that need it. It may take long."""
         loader, next_loader = self.loader, self._next_loader
         loader.update_blocks()
+        loader.screen_overdue_blocks()
         loader.save_due_blocks()
         if next_loader is None and loader is not self._cleaned_loader:
             self._cleaned_loader = loader

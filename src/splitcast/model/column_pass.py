@@ -1,0 +1,153 @@
+"""Moves the forecasts of the detectors whose readings are deferred, until their blocks' next pass.
+
+Every detector of a block attends to all others, so an exact forecast costs the whole block. The
+column pass instead runs the pretrained network once on the changed detectors of all blocks, with
+and without their deferred readings. The difference is a correction of each one's own forecast.
+journal/scattered-posts.md has its error.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+from weakref import WeakKeyDictionary
+
+import numpy as np
+
+from splitcast.history.column_view import BlockColumns, ColumnView
+from splitcast.history.deferral import DeferredReadings
+from splitcast.model import network
+from splitcast.model.block_network import BlockInputs
+from splitcast.model.features import build_inputs
+from splitcast.model.network import HEAD_COUNT, Attention
+from splitcast.model.parameters import select_member
+from splitcast.model.split_network import SplitNetwork
+from splitcast.model.window import COVARIATE_LAGS, Levels, read_window
+from splitcast.schema.arrays import Floats, Integers
+from splitcast.schema.quantities import HORIZONS_MIN, Quantity
+
+# A detector costs about twice as much here as in its block's pass.
+MAX_CHANGED_SHARE = 1 / 3
+MAX_PASS_COLUMN_COUNT = 400  # which take about as long as 6 blocks
+NETWORK_COLUMN_COUNT = 80  # per call, since the cost of attention is quadratic
+_LAGS = np.arange(1, COVARIATE_LAGS[-1] + 1)
+
+
+@dataclass(slots=True)
+class _Correction:
+    """Of the forecasts from one `BlockInputs`."""
+
+    version: int  # of the block, whose screened readings the inputs and `screened` represent
+    change_counts: Integers | int  # those of `DeferredReadings` that `total` includes
+    screened: Floats  # [quantity, D, horizon] for readings that were screened after the inputs
+    total: Floats  # the same with the deferred ones; replaced, never changed
+
+
+class _Task(NamedTuple):
+    inputs: BlockInputs
+    part: BlockColumns
+
+
+class ColumnPass:
+    """Owns the corrections, each of which ends with the inputs that it belongs to."""
+
+    def __init__(self, site: SplitNetwork, previous: "ColumnPass | None") -> None:
+        self._quantities = site.quantities
+        self._trunk, self._member = select_member(site.pretrained, "trunk"), site.frozen_weights
+        self._corrections: WeakKeyDictionary[BlockInputs, _Correction] = (
+            previous._corrections if previous else WeakKeyDictionary()
+        )
+
+    def get_correction(self, inputs: BlockInputs | None) -> Floats | None:
+        """Return [quantity, D, horizon]. It is the same object until it changes."""
+        correction = inputs and self._corrections.get(inputs)
+        return correction.total if correction else None
+
+    def needs_block_pass(self, inputs: BlockInputs) -> bool:
+        """Return whether the block has changed in a way that no correction should follow."""
+        history, correction = inputs.reader.history, self._corrections.get(inputs)
+        if history.version != (correction or inputs.reader).version:
+            return True
+        if (deferred := history.deferred) is None:
+            return False
+        is_changed = deferred.change_counts != (correction.change_counts if correction else 0)
+        return bool(np.count_nonzero(is_changed) > MAX_CHANGED_SHARE * len(is_changed))
+
+    def keep_inputs(self, inputs: BlockInputs, screened: DeferredReadings) -> None:
+        """Let `inputs` outlast the screening that has confirmed `screened`, if they follow it."""
+        correction = self._get_or_create_correction(inputs)
+        is_followed = (screened.change_counts == correction.change_counts).all()
+        if is_followed and correction.version == screened.version:
+            correction.version += 1
+            correction.change_counts, correction.screened = 0, correction.total
+
+    def correct_forecasts(self, blocks: Iterable[BlockInputs], is_limited: bool) -> bool:
+        """Follow the deferred readings of `blocks`, of one origin. Return false if some remain."""
+        tasks: defaultdict[tuple[Quantity, ...], list[_Task]] = defaultdict(list)
+        column_count, is_complete = 0, True
+        for inputs in blocks:
+            history = inputs.reader.history
+            if (deferred := history.deferred) is None:
+                continue
+            correction = self._get_or_create_correction(inputs)
+            columns = (deferred.change_counts != correction.change_counts).nonzero()[0]
+            if len(columns) and correction.version == deferred.version:
+                if is_limited and column_count >= MAX_PASS_COLUMN_COUNT:
+                    is_complete = False
+                    break
+                column_count += len(columns)
+                part = BlockColumns(history, deferred, columns)
+                tasks[tuple(deferred.quantities)].append(_Task(inputs, part))
+        for items in tasks.values():
+            for group in _split_tasks(items):
+                self._run_tasks(group)
+        return is_complete
+
+    def _get_or_create_correction(self, inputs: BlockInputs) -> _Correction:
+        if (correction := self._corrections.get(inputs)) is None:
+            width = len(inputs.reader.history.detector_ids)
+            zeros = np.zeros((len(self._quantities), width, len(HORIZONS_MIN)), np.float32)
+            correction = _Correction(inputs.reader.version, 0, zeros, zeros)
+            self._corrections[inputs] = correction
+        return correction
+
+    def _run_tasks(self, tasks: Sequence[_Task]) -> None:
+        view, origin = ColumnView([task.part for task in tasks]), tasks[0].inputs.origin
+        count = sum(len(task.part.columns) for task in tasks)
+        attention = _build_attention(count)
+        differences = np.zeros((len(self._quantities), count, len(HORIZONS_MIN)), np.float32)
+        for index, quantity in enumerate(self._quantities):
+            if view.has_quantity(quantity):
+                levels = [
+                    np.array(inputs.reader.get_levels(quantity)).take(part.columns, axis=1)
+                    for inputs, part in tasks
+                ]
+                window = read_window(view, quantity, np.array([origin]), _LAGS)
+                features = build_inputs(window, Levels(*np.hstack(levels * 2)), 1)
+                trunk = network.run_trunk(self._trunk, features, attention.own)
+                deviations, _ = network.forecast_values(self._member, trunk, attention, None)
+                values = deviations[0, 0] * features.unit[0] + features.profile[0]
+                differences[index] = (values[:, count:] - values[:, :count]).T
+        start = 0
+        for inputs, (_, deferred, columns) in tasks:
+            correction, stop = self._corrections[inputs], start + len(columns)
+            total = correction.total.copy()
+            total[:, columns] = correction.screened[:, columns] + differences[:, start:stop]
+            correction.total, correction.change_counts, start = total, deferred.change_counts, stop
+
+
+def _split_tasks(tasks: list[_Task]) -> list[list[_Task]]:
+    """Return groups of similar size, each with up to about NETWORK_COLUMN_COUNT columns."""
+    stops = np.cumsum([len(task.part.columns) for task in tasks])
+    group_count = -(-stops[-1] // NETWORK_COLUMN_COUNT)
+    groups: defaultdict[int, list[_Task]] = defaultdict(list)
+    for task, index in zip(tasks, ((stops - 1) * group_count // stops[-1]).tolist(), strict=True):
+        groups[index].append(task)
+    return list(groups.values())
+
+
+def _build_attention(count: int) -> Attention:
+    """Return that of a `ColumnView`. The mean of its screened columns stands in for any peers."""
+    own = np.zeros((1, HEAD_COUNT, 2 * count, 2 * count), np.float32)
+    own[:, :, :count] = 1 / count
+    return Attention(own, own[:, :, :0], own[:, :1, :0])

@@ -1,0 +1,94 @@
+"""Posts with a few detectors of each of many blocks, whose screening is deferred."""
+
+import random
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from splitcast.schema.readings import ReadingBlock
+from splitcast.storage.readings.operations import StoreReadings
+from splitcast.storage.readings.store import ReadingStore
+from splitcast.worker import history_block_state, history_loader
+from tests.support.readings import START
+from tests.worker.test_history_blocks import DETECTOR_IDS, INTERVAL_S, Site
+
+PARTITION = tuple(zip(DETECTOR_IDS[:6], DETECTOR_IDS[6:], strict=True))
+
+
+@pytest.fixture
+def site(tmp_path, monkeypatch):
+    monkeypatch.setattr(history_loader, "OVERDUE_BLOCK_SHARE", 1)
+    with closing(ReadingStore(tmp_path, INTERVAL_S)) as store:
+        site = Site(store, is_started=False)
+        site.loader = site.start_loader(PARTITION)
+        yield site
+
+
+def post_flows(site, row, detector_ids, flows):
+    values = {"flow": np.array([flows], np.float32)}
+    block = ReadingBlock(np.array([START + row * INTERVAL_S]), tuple(detector_ids), values)
+    site.store.apply_operation(StoreReadings(time=START, block=block))
+    site.row_count = max(site.row_count, row + 1)
+    assert site.loader.load_recent_writes()
+
+
+def screen_all_blocks(site, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(history_loader, "MAX_DEFERRAL_S", -1)
+        site.loader.screen_overdue_blocks()
+
+
+@pytest.mark.parametrize("unusual_flow", [0, 200, 4095])
+def test_only_blocks_with_an_unusual_reading_are_screened_at_once(site, monkeypatch, unusual_flow):
+    history, row = site.loader.history, site.row_count
+    versions, site_version = site.list_versions(), history.version
+    post_flows(site, row, DETECTOR_IDS[:6], [60, 58, unusual_flow, 61, 63, 59])
+    assert np.subtract(site.list_versions(), versions).tolist() == [0, 0, 1, 0, 0, 0]
+    assert history.version == site_version + 6
+    assert history.latest_timestamp == START + row * INTERVAL_S
+    assert history.find_readings(np.array([row + START // INTERVAL_S]), np.arange(6)).all()
+    site.follow_store()
+    site.loader.screen_overdue_blocks()
+    assert sum(block.deferred is not None for block in history.blocks) == 5
+    screen_all_blocks(site, monkeypatch)
+    site.check_history()
+
+
+def test_post_to_a_few_blocks_is_screened_at_once(site):
+    post_flows(site, site.row_count, DETECTOR_IDS[:4], [60] * 4)
+    site.check_history()
+
+
+def test_zeros_of_a_dead_detector_are_deferred_and_its_recovery_is_not(site):
+    first_row, block = site.row_count, site.loader.history.blocks[0]
+    for row in range(first_row, first_row + 30):
+        post_flows(site, row, DETECTOR_IDS[:1], [0])
+    post_flows(site, site.row_count, DETECTOR_IDS[:6], [0, 58, 62, 61, 63, 59])
+    assert block.deferred and not block.deferred.change_counts.any()
+    post_flows(site, site.row_count, DETECTOR_IDS[:6], [1, 58, 62, 61, 63, 59])
+    assert block.deferred is None
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_deferred_readings_outlast_other_changes(site, monkeypatch, seed):
+    monkeypatch.setattr(history_block_state, "SAVE_PERIOD_S", INTERVAL_S)
+    monkeypatch.setattr(history_block_state, "MIN_SAVE_PERIOD_S", 0)
+    generator, deferral_count = random.Random(seed), 0
+    for _ in range(8):
+        for detector_ids in (DETECTOR_IDS[:6], DETECTOR_IDS[6:]):
+            site.post_readings([site.row_count - generator.randrange(3)], detector_ids)
+            site.loader.load_recent_writes()
+        deferral_count += sum(block.deferred is not None for block in site.loader.history.blocks)
+        match generator.choice(["correction", "deletion", "restart", "save"]):
+            case "correction":
+                site.post_readings([generator.randrange(site.row_count)], DETECTOR_IDS[:2])
+            case "deletion":
+                site.delete_readings(range(site.row_count - 1, site.row_count), DETECTOR_IDS[:1])
+            case "restart":
+                site.loader.save_due_blocks()
+                site.loader = site.start_loader(PARTITION)
+        site.follow_store()
+    screen_all_blocks(site, monkeypatch)
+    site.check_history()
+    assert deferral_count > 24
