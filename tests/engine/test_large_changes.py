@@ -73,3 +73,19 @@ def test_step_that_waited_for_one_publication_keeps_its_update(driver, delay_s, 
         driver.advance_time(driver.engine.get_next_step_time() - driver.now.monotonic + delay_s)
         driver.run_steps()
     assert (driver.engine.checkpoint.shed_count > shed_count) == is_shed
+
+
+def test_inputs_that_could_expire_during_a_step_are_renewed_before_it(driver):
+    engine, neighbor_id = driver.engine, next(iter(driver.engine.neighbors))
+    driver.exchange.phase = 0.3  # so the step starts before the usual renewal
+    driver.run_steps()
+    driver.deliver_live_embedding(neighbor_id, driver.step - 1)
+    driver.run_steps()
+    step = driver.step
+    assert driver.get_forecast().neighbor_steps == {neighbor_id: step - 2}
+    driver.deliver_live_embedding(neighbor_id, step)
+    while engine.get_next_step_time() <= driver.now.monotonic:
+        engine.run_steps(driver.now)
+    assert driver.begin_step() is None
+    assert driver.get_forecast().neighbor_steps == {neighbor_id: step}
+    assert driver.begin_step().checkpoint.step == step + 1

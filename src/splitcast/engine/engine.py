@@ -162,6 +162,7 @@ class Engine:
         self._start_time = now.monotonic
         self._is_checkpoint_current = saved_state == SavedState(Provenance.SAVED, checkpoint)
         self._last_slot = checkpoint.step
+        self._renewed_slot: int | None = None  # after which the inputs were renewed before a step
         self._slew_time = now.monotonic if options.follows_wall_clock else math.inf
         # Of this slot and the next, as planned one slot earlier: a clock jump makes no step late.
         self._due_time = self._next_due_time = math.inf
@@ -209,7 +210,8 @@ class Engine:
     def get_next_step_time(self) -> float:
         """Return the monotonic time of the next `run_steps`. A received frame may lower it."""
         slot_time = self.clock.get_step_time(self._last_slot + 1, self.exchange.phase)
-        renewal_time = 0.0 if self.model.has_waiting_batches else self.publisher.get_renewal_time()
+        has_work = self.publisher.origin_slice_count or self.model.has_waiting_batches
+        renewal_time = 0.0 if has_work else self.publisher.get_renewal_time()
         return min(slot_time, self.recovery.get_pending_deadline(), renewal_time)
 
     def run_steps(self, now: Instant, window: SendWindow | None = None) -> list[PendingStep]:
@@ -225,11 +227,14 @@ class Engine:
             self.clock.slew_toward(recovery.get_nominal_time(now), now.monotonic)
         step = first_step = self.clock.get_step(now.monotonic, exchange.phase)
         if step <= self._last_slot:
-            if now.monotonic >= self.publisher.get_renewal_time():
-                self.renew_inputs(now)
-            elif self.model.has_waiting_batches:
-                self.model.prepare_batches(self.checkpoint.step, PREPARED_BLOCK_COUNT)
+            self._work_between_steps(now)
             return []
+        if self._renewed_slot != self._last_slot and self.publisher.may_expire_in_step(
+            now.monotonic
+        ):
+            self._renewed_slot = self._last_slot
+            self.renew_inputs(now)
+            return []  # the driver publishes that, and calls again at once
         if step > self._last_slot + 1 and self._runs_missed_slots(step, now):
             first_step = max(self._last_slot + 1, step + 1 - MAX_UNSAVED_STEP_COUNT)
         self._last_slot, self._has_waited_for_disk = step, False
@@ -280,6 +285,7 @@ class Engine:
         if self._confirmed:
             self.publisher.publish(self._confirmed)
             self.serving_publisher, self._confirmed = self.publisher, None
+            self.publisher.schedule_next_origin(self.checkpoint.wall_time)
             self.model.prepare_batches(self.checkpoint.step, PREPARED_BLOCK_COUNT)
 
     def abort_steps(self, cause: str) -> None:
@@ -297,6 +303,15 @@ class Engine:
                 snapshot.step, snapshot.forecaster, live_messages, now
             )
             self.publisher.publish(publication)
+
+    def _work_between_steps(self, now: Instant) -> None:
+        """Do one short piece of the most urgent work: the served forecast, the next, or batches."""
+        if now.monotonic >= self.publisher.get_renewal_time():
+            self.renew_inputs(now)
+        elif self.publisher.origin_slice_count:
+            self.publisher.prepare_next_origin()
+        elif self.model.has_waiting_batches:
+            self.model.prepare_batches(self.checkpoint.step, PREPARED_BLOCK_COUNT)
 
     def _configure_exchange(self) -> None:
         neighbor_ids = self.manifest.sites[self.site_id].neighbors

@@ -43,6 +43,7 @@ MAX_REFRESHED_BLOCK_COUNT = 6
 BLOCK_DELAY_PERIODS = 0.07
 # A larger site forecasts the next origin ahead, in this multiple of the steps that its blocks need.
 ORIGIN_LEAD_FACTOR = 1.5
+ORIGIN_SLICE_COUNT = 2  # of MAX_REFRESHED_BLOCK_COUNT blocks after a step, so that renewals go on
 
 
 class Snapshot(Struct, frozen=True):
@@ -99,8 +100,10 @@ class ForecastPublisher:
         lag_s = math.ceil(age_s / interval_s) * interval_s
         self._max_origin_lag_s = max(min(lag_s, MAX_ORIGIN_LAG_S), interval_s)
         slice_count = (len(history.blocks) - 1) // MAX_REFRESHED_BLOCK_COUNT
-        lead_s = min(ORIGIN_LEAD_FACTOR * slice_count * clock.step_period_s, interval_s / 2)
+        lead_steps = slice_count and ORIGIN_LEAD_FACTOR * slice_count + 1  # each follows its step
+        lead_s = min(lead_steps * clock.step_period_s, interval_s / 2)
         self._origin_lead_s = 0 if self._parameters.replay else lead_s
+        self._next_origin = self.origin_slice_count = 0  # the slices that this step has left
         further_count = min(len(history.blocks) - 1, MAX_REFRESHED_BLOCK_COUNT)
         self.expected_delay_periods = BLOCK_DELAY_PERIODS * further_count
         self._block_rows = history.block_columns if isinstance(history, SiteHistory) else ()
@@ -187,13 +190,30 @@ class ForecastPublisher:
         self, step: int, forecaster: Forecaster, live_messages: list[Message | None], now: Instant
     ) -> PreparedForecast:
         """Compute the forecast of `step` without making it visible."""
-        publication = self._build_publication(Snapshot(step, forecaster, live_messages), now)
-        encoding = publication.inputs.encoding
-        if self._origin_lead_s and encoding.is_complete:
-            next_origin = self.get_origin(now.wall + self._origin_lead_s)
-            if next_origin > encoding.origin:
-                forecaster.prepare_origin(encoding, next_origin, MAX_REFRESHED_BLOCK_COUNT)
-        return publication
+        return self._build_publication(Snapshot(step, forecaster, live_messages), now)
+
+    def schedule_next_origin(self, wall: float) -> None:
+        """Allow one step's share of `prepare_next_origin`, if that origin is due soon."""
+        if self._origin_lead_s and (publication := self._publication):
+            self._next_origin = self.get_origin(wall + self._origin_lead_s)
+            is_due = self._next_origin > publication.forecast.origin
+            self.origin_slice_count = ORIGIN_SLICE_COUNT * is_due
+
+    def prepare_next_origin(self) -> None:
+        """Forecast some blocks at the next origin. Call it between steps, while it has slices."""
+        assert self._publication is not None
+        inputs, block_limit = self._publication.inputs, MAX_REFRESHED_BLOCK_COUNT
+        self.origin_slice_count -= 1
+        if self._next_origin > inputs.encoding.origin:
+            block_limit //= ORIGIN_SLICE_COUNT
+            inputs.forecaster.prepare_origin(inputs.encoding, self._next_origin, block_limit)
+
+    def may_expire_in_step(self, monotonic: float) -> bool:
+        """Return whether a large site's step that starts now could outlast the served inputs."""
+        if not (self.expected_delay_periods and self._publication):
+            return False
+        duration_s = (RENEWAL_LEAD + self.expected_delay_periods) * self._clock.step_period_s
+        return self.get_expiry_time() < monotonic + duration_s
 
     def publish(self, publication: PreparedForecast) -> None:
         if self._publication and self._publication.forecast.origin > publication.forecast.origin:
