@@ -18,7 +18,7 @@ from splitcast.history.column_view import BlockColumns, ColumnView
 from splitcast.history.deferral import DeferredReadings
 from splitcast.model import network
 from splitcast.model.block_network import BlockInputs
-from splitcast.model.features import build_inputs
+from splitcast.model.features import WIDTH_STEP, build_inputs
 from splitcast.model.network import HEAD_COUNT, Attention
 from splitcast.model.parameters import select_member
 from splitcast.model.split_network import SplitNetwork
@@ -29,7 +29,7 @@ from splitcast.schema.quantities import HORIZONS_MIN, Quantity
 # A detector costs about twice as much here as in its block's pass.
 MAX_CHANGED_SHARE = 1 / 3
 MAX_PASS_COLUMN_COUNT = 400  # which take about as long as 6 blocks
-NETWORK_COLUMN_COUNT = 80  # per call, since the cost of attention is quadratic
+NETWORK_COLUMN_COUNT = 160  # per call, since the cost of attention is quadratic
 _LAGS = np.arange(1, COVARIATE_LAGS[-1] + 1)
 
 
@@ -112,15 +112,18 @@ class ColumnPass:
         return correction
 
     def _run_tasks(self, tasks: Sequence[_Task]) -> None:
-        view, origin = ColumnView([task.part for task in tasks]), tasks[0].inputs.origin
-        count = sum(len(task.part.columns) for task in tasks)
-        attention = _build_attention(count)
+        # Each width costs a trace of `build_inputs`, so copies of one column fill the last step.
+        used_count, (first_inputs, first) = sum(len(x.part.columns) for x in tasks), tasks[0]
+        padding = first._replace(columns=first.columns[:1].repeat(-used_count % WIDTH_STEP))
+        padded, count = [*tasks, _Task(first_inputs, padding)], used_count + len(padding.columns)
+        view, origin = ColumnView([task.part for task in padded]), first_inputs.origin
+        attention = _build_attention(used_count, count)
         differences = np.zeros((len(self._quantities), count, len(HORIZONS_MIN)), np.float32)
         for index, quantity in enumerate(self._quantities):
             if view.has_quantity(quantity):
                 levels = [
                     np.array(inputs.reader.get_levels(quantity)).take(part.columns, axis=1)
-                    for inputs, part in tasks
+                    for inputs, part in padded
                 ]
                 window = read_window(view, quantity, np.array([origin]), _LAGS)
                 features = build_inputs(window, Levels(*np.hstack(levels * 2)), 1)
@@ -146,8 +149,8 @@ def _split_tasks(tasks: list[_Task]) -> list[list[_Task]]:
     return list(groups.values())
 
 
-def _build_attention(count: int) -> Attention:
+def _build_attention(used_count: int, count: int) -> Attention:
     """Return that of a `ColumnView`. The mean of its screened columns stands in for any peers."""
     own = np.zeros((1, HEAD_COUNT, 2 * count, 2 * count), np.float32)
-    own[:, :, :count] = 1 / count
+    own[:, :, :used_count] = 1 / used_count
     return Attention(own, own[:, :, :0], own[:, :1, :0])
