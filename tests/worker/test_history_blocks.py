@@ -188,8 +188,14 @@ def test_large_site_changes_its_blocks_without_reading_the_window(
     site.check_history()
     site.loader = site.start_loader([tuple("abdg"), tuple("ehkm"), PARTITION[2]], site.loader)
     assert built_ids == [] and all(block.is_loaded for block in site.loader.history.blocks)
+    run_builders, child_blocks = history_loader.run_builder_processes, []
+    monkeypatch.setattr(
+        history_loader,
+        "run_builder_processes",
+        lambda *x: child_blocks.extend(x[2]) or run_builders(*x),
+    )
     site.follow_store()
-    assert built_ids == [tuple("ehkm")]
+    assert built_ids == [] and [block.detector_ids for block in child_blocks] == [tuple("ehkm")]
     site.check_history()
 
 

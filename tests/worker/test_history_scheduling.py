@@ -8,7 +8,8 @@ from splitcast.history.history import History
 from splitcast.history.site_history import SiteHistory
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.system import foreground
-from splitcast.worker import history_file, history_loader
+from splitcast.worker import history_builder, history_file, history_loader
+from splitcast.worker.screening_file import SCREENING_FILE, ScreeningFile
 from tests.worker.test_history_blocks import DETECTOR_IDS, INTERVAL_S, LINKS, PARTITION, Site
 
 
@@ -92,3 +93,24 @@ def test_full_disk_is_logged_once_until_a_file_is_saved(tmp_path, monkeypatch, c
             site.post_readings([9])
             site.follow_store()
             assert caplog.messages.count("history file not saved") == expected_count
+
+
+def test_child_process_writes_the_screening_file_unless_a_block_has_no_file(tmp_path, monkeypatch):
+    monkeypatch.setattr(history_builder, "MIN_EXPORTED_BLOCK_COUNT", len(PARTITION))
+    path, save_in_process = tmp_path / SCREENING_FILE, history_builder.save_snapshots_in_process
+    with closing(ReadingStore(tmp_path, INTERVAL_S)) as store:
+        site = Site(store)
+        history = site.loader.history
+        assert save_in_process(tmp_path, history)
+        assert not any(block.has_unsaved_days for block in history.blocks)
+        content = path.read_bytes()
+        path.unlink()
+        site.list_files()[0].unlink()
+        assert not save_in_process(tmp_path, history) and not path.exists()
+        ScreeningFile(tmp_path, store).save_if_changed(history, save_in_process)
+        assert path.read_bytes() == content
+
+        site.post_readings([9])
+        site.follow_store()
+        ScreeningFile(tmp_path, store).save_if_changed(history)  # as after a restart
+        assert history.blocks[0].has_unsaved_days and path.read_bytes() == content

@@ -235,6 +235,10 @@ class History:
         """Whether a complete day has changed since the last export_snapshot."""
         return self._readings.screener.has_unsaved_days
 
+    def mark_days_saved(self) -> None:
+        """Another process has exported a snapshot of this block's file."""
+        self._readings.screener.has_unsaved_days = False
+
     def export_snapshot(self, includes_saved: bool = False) -> bytes | None:
         """Return the results of screening, if any. Without includes_saved, only new ones."""
         if not (includes_saved or self.has_unsaved_days):

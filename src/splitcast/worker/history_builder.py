@@ -1,7 +1,8 @@
 """Screens blocks from the reading store. A large site does that in several child processes.
 
 A child only writes the blocks' files, which the worker then loads as after a restart. So the
-failure of a child costs nothing but time: the worker builds the remaining blocks itself.
+failure of a child costs nothing but time: the worker builds the remaining blocks itself. Another
+child writes a large site's screening file from those files.
 """
 
 import os
@@ -17,6 +18,7 @@ from msgspec import Struct, msgpack
 
 from splitcast.errors import SplitcastError
 from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.release import pin_release, spawn_module
 from splitcast.schema.region_parameters import RegionParameters
 from splitcast.schema.time_grid import DAY_S
@@ -37,7 +39,8 @@ from splitcast.worker.history_reader import (
 from splitcast.worker.screening_file import ScreeningFile
 
 BATCH_BLOCK_COUNT = 20  # that share one pass over the store; each needs 32 MB until it is saved
-MAX_PROCESS_COUNT = 4
+MAX_PROCESS_COUNT = 8
+MIN_EXPORTED_BLOCK_COUNT = 8  # the worker writes the screening file of fewer within a second
 POLL_PERIOD_S = 0.25
 HEAP_BLOCK_BYTES = 9 << 20  # above the size of a chunk of 20,000 detectors
 
@@ -47,6 +50,7 @@ class _Job(Struct):
     annotations: Sequence[Annotation]
     site_ids: tuple[str, ...]
     blocks: list[tuple[tuple[str, ...], dict[str, str], list[list[int]]]]  # ids, aliases, nearby
+    is_export: bool  # write the screening file instead of the blocks' files
 
 
 def build_blocks(
@@ -115,11 +119,31 @@ def run_builder_processes(
             os.waitpid(pid, 0)
 
 
+def save_snapshots_in_process(state_directory: Path, history: SiteHistory) -> bool:
+    """Wait for a child to write a large site's screening file. Return whether it has done so.
+
+    In the worker, that would hold the GIL and each block's lock, and make every page resident.
+    """
+    if len(history.blocks) < MIN_EXPORTED_BLOCK_COUNT:
+        return False
+    pin_release()
+    pid = _spawn_builder(state_directory, history.detector_ids, history.blocks, is_export=True)
+    if os.waitpid(pid, 0)[1]:
+        return False
+    for block in history.blocks:
+        block.mark_days_saved()
+    return True
+
+
 def _spawn_builder(
-    state_directory: Path, site_ids: tuple[str, ...], blocks: Sequence[History]
+    state_directory: Path,
+    site_ids: tuple[str, ...],
+    blocks: Sequence[History],
+    is_export: bool = False,
 ) -> int:
     items = [(block.detector_ids, block.aliases, block.nearby.tolist()) for block in blocks]
-    content = msgpack.encode(_Job(blocks[0].parameters, blocks[0].annotations, site_ids, items))
+    job = _Job(blocks[0].parameters, blocks[0].annotations, site_ids, items, is_export)
+    content = msgpack.encode(job)
     with open(create_memory_file("splitcast-history", len(content)), "wb", 0) as file:
         file.write(content)
         os.set_inheritable(file.fileno(), True)
@@ -134,8 +158,20 @@ def _run_job(state_directory: Path, job: _Job) -> None:
         block.set_nearby(np.array(nearby, np.int64))
         block.set_annotations(job.annotations)
     with closing(ReadingStore(state_directory, job.parameters.interval_s)) as store:
+        if job.is_export:
+            loaded = (_load_block(state_directory, block) for block in blocks)
+            ScreeningFile(state_directory, store).save_snapshots(loaded)
+            return
         for block, digests in build_blocks(store, job.site_ids, blocks, lambda: None):
             HistoryFile(state_directory, block).save_readings(block, digests)
+
+
+def _load_block(state_directory: Path, block: History) -> History:
+    file, loaded = HistoryFile(state_directory, block, True), block.create_empty_copy()
+    if file.load_readings(loaded) is None:
+        raise SplitcastError(f"{file.index_path} is missing or invalid")
+    loaded.screen_readings()  # those that were deferred
+    return loaded
 
 
 if __name__ == "__main__":
@@ -145,5 +181,7 @@ if __name__ == "__main__":
     _content = os.pread(int(_descriptor), os.fstat(int(_descriptor)).st_size, 0)
     os.closerange(3, os.sysconf("SC_OPEN_MAX"))  # the worker's channel must end with the worker
     os.nice(5)  # steps come first
-    with suppress(SplitcastError, OSError):  # the worker meets the same failure, and reports it
+    try:
         _run_job(Path(_directory), msgpack.decode(_content, type=_Job))
+    except (SplitcastError, OSError):  # the worker repeats the job, and reports its failure
+        sys.exit(1)

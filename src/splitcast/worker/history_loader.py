@@ -250,7 +250,8 @@ class HistoryLoader:
                     self._find_future_timestamp()
             for block in blocks:
                 self._states[block].is_outdated = True
-            if self._is_large(blocks) and not self._is_read_only:
+            # Even one block needs a pass over the chunks of all.
+            if blocks and self._is_large(self.history.blocks) and not self._is_read_only:
                 deque(self._build_in_processes(blocks), maxlen=0)
                 blocks = self._list_unbuilt_blocks()
             self._build_blocks(blocks, self.load_changes)

@@ -11,7 +11,7 @@ state/annotations.toml has the annotations in force, for a start with an invalid
 import logging
 import os
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
@@ -99,12 +99,22 @@ class ScreeningFile:
         except OSError as error:
             logger.warning("copy of the annotations not saved", extra={"cause": str(error)})
 
-    def save_if_changed(self, history: SiteHistory) -> None:
-        """Write a new day after a delay, and corrections of earlier days at a bounded rate."""
+    def save_if_changed(
+        self,
+        history: SiteHistory,
+        save_elsewhere: Callable[[Path, SiteHistory], bool] = lambda *_: False,
+    ) -> None:
+        """Write a new day after a delay, and corrections of earlier days at a bounded rate.
+
+        `save_elsewhere` gets the state directory, and returns whether it has written the file.
+        """
         blocks, latest, saved = history.blocks, history.latest_timestamp or 0, self._saved_timestamp
         if not all(block.is_loaded for block in blocks):
             return
         is_due = any(block.has_unsaved_days for block in blocks)
+        if saved is None and len(blocks) > 1:  # a restart must not lift the bound
+            with suppress(OSError):
+                saved = self._saved_timestamp = min(int(self._path.stat().st_mtime), latest)
         if saved is None:  # the blocks' own files may have outlasted this one
             is_due |= latest > 0 and not self._path.exists()
         else:
@@ -113,12 +123,16 @@ class ScreeningFile:
             is_due &= is_new_day or abs(latest - saved) >= (len(blocks) - 1) * BLOCK_PERIOD_S
         if is_due:
             try:
-                replace_file(self._path, self._encode_entries(blocks), PRIVATE_MODE)
+                if not save_elsewhere(self._path.parent, history):
+                    self.save_snapshots(blocks)
                 self._saved_timestamp = latest
             except OSError as error:
                 logger.warning("screening snapshot not saved", extra={"cause": str(error)})
 
-    def _encode_entries(self, blocks: Sequence[History]) -> Iterator[bytes]:
+    def save_snapshots(self, blocks: Iterable[History]) -> None:
+        replace_file(self._path, self._encode_entries(blocks), PRIVATE_MODE)
+
+    def _encode_entries(self, blocks: Iterable[History]) -> Iterator[bytes]:
         yield MAGIC
         for block in blocks:
             yield_to_foreground()

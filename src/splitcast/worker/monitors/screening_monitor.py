@@ -12,6 +12,7 @@ from splitcast.region.documents import get_document_directory
 from splitcast.schema.problems import Problem
 from splitcast.schema.status import SiteStatus
 from splitcast.settings.annotations import ANNOTATIONS_FILE, Annotation, read_annotations
+from splitcast.worker.history_builder import save_snapshots_in_process
 from splitcast.worker.period_guard import list_period_problems
 from splitcast.worker.screening_file import ScreeningFile
 
@@ -52,7 +53,7 @@ class ScreeningMonitor:
         history = self._get_history()
         self._report = history.get_screening_report(origin)
         self._annotation_faults = list(_list_faults(self._annotations or (), history, origin))
-        self._file.save_if_changed(history)
+        self._file.save_if_changed(history, save_snapshots_in_process)
         if (
             annotations := self._annotations
         ) is not None and annotations != self._saved_annotations:
