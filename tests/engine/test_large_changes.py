@@ -1,10 +1,12 @@
 """A change of more blocks than one publication refreshes stalls no step, and mixes no origins."""
 
+import numpy as np
 import pytest
 
 from splitcast.engine import publisher
 from splitcast.history.site_history import SiteHistory
 from splitcast.model.block_network import BlockNetwork
+from splitcast.simulation.traffic import generate_site_readings
 from tests.support import engine
 from tests.support.engine import START_WALL, EngineDriver
 
@@ -89,3 +91,19 @@ def test_inputs_that_could_expire_during_a_step_are_renewed_before_it(driver):
     assert driver.begin_step() is None
     assert driver.get_forecast().neighbor_steps == {neighbor_id: step}
     assert driver.begin_step().checkpoint.step == step + 1
+
+
+def test_deferred_blocks_are_screened_in_turn_between_steps(driver):
+    history, row_time = driver.history, START_WALL - 600
+    readings = generate_site_readings(driver.manifest, "s000", row_time, row_time + 60)
+    driver.add_readings(START_WALL - 2 * 86400, START_WALL - 86400)
+    driver.run_steps(BLOCK_COUNT)
+    screened_counts = np.zeros(BLOCK_COUNT)
+    for _ in range(BLOCK_COUNT // BLOCK_LIMIT):
+        for block, part in history.split_readings(readings):
+            block.try_add_readings(part, may_defer=True)
+        driver.engine.publisher.schedule_slices(driver.now.wall)
+        while driver.engine.get_next_step_time() <= driver.now.monotonic:
+            driver.engine.run_steps(driver.now)
+        screened_counts += [block.deferred is None for block in history.blocks]
+    assert screened_counts.tolist() == [1] * BLOCK_COUNT

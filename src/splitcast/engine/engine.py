@@ -210,7 +210,8 @@ class Engine:
     def get_next_step_time(self) -> float:
         """Return the monotonic time of the next `run_steps`. A received frame may lower it."""
         slot_time = self.clock.get_step_time(self._last_slot + 1, self.exchange.phase)
-        has_work = self.publisher.origin_slice_count or self.model.has_waiting_batches
+        has_slice = self.publisher.origin_slice_count or self.publisher.has_screening_slice
+        has_work = has_slice or self.model.has_waiting_batches
         renewal_time = 0.0 if has_work else self.publisher.get_renewal_time()
         return min(slot_time, self.recovery.get_pending_deadline(), renewal_time)
 
@@ -285,7 +286,7 @@ class Engine:
         if self._confirmed:
             self.publisher.publish(self._confirmed)
             self.serving_publisher, self._confirmed = self.publisher, None
-            self.publisher.schedule_next_origin(self.checkpoint.wall_time)
+            self.publisher.schedule_slices(self.checkpoint.wall_time)
             self.model.prepare_batches(self.checkpoint.step, PREPARED_BLOCK_COUNT)
 
     def abort_steps(self, cause: str) -> None:
@@ -305,13 +306,15 @@ class Engine:
             self.publisher.publish(publication)
 
     def _work_between_steps(self, now: Instant) -> None:
-        """Do one short piece of the most urgent work: the served forecast, the next, or batches."""
+        """Do one short piece of the most urgent work."""
         if now.monotonic >= self.publisher.get_renewal_time():
             self.renew_inputs(now)
         elif self.publisher.origin_slice_count:
             self.publisher.prepare_next_origin()
         elif self.model.has_waiting_batches:
             self.model.prepare_batches(self.checkpoint.step, PREPARED_BLOCK_COUNT)
+        elif self.publisher.has_screening_slice:
+            self.publisher.screen_deferred_blocks()
 
     def _configure_exchange(self) -> None:
         neighbor_ids = self.manifest.sites[self.site_id].neighbors

@@ -104,6 +104,7 @@ class ForecastPublisher:
         lead_s = min(lead_steps * clock.step_period_s, interval_s / 2)
         self._origin_lead_s = 0 if self._parameters.replay else lead_s
         self._next_origin = self.origin_slice_count = 0  # the slices that this step has left
+        self.has_screening_slice, self._screening_index = False, 0  # of the next block
         further_count = min(len(history.blocks) - 1, MAX_REFRESHED_BLOCK_COUNT)
         self.expected_delay_periods = BLOCK_DELAY_PERIODS * further_count
         self._block_rows = history.block_columns if isinstance(history, SiteHistory) else ()
@@ -192,8 +193,9 @@ class ForecastPublisher:
         """Compute the forecast of `step` without making it visible."""
         return self._build_publication(Snapshot(step, forecaster, live_messages), now)
 
-    def schedule_next_origin(self, wall: float) -> None:
-        """Allow one step's share of `prepare_next_origin`, if that origin is due soon."""
+    def schedule_slices(self, wall: float) -> None:
+        """Allow one step's share of `prepare_next_origin` and `screen_deferred_blocks`."""
+        self.has_screening_slice = any(block.deferred for block in self._history.blocks)
         if self._origin_lead_s and (publication := self._publication):
             self._next_origin = self.get_origin(wall + self._origin_lead_s)
             is_due = self._next_origin > publication.forecast.origin
@@ -207,6 +209,14 @@ class ForecastPublisher:
         if self._next_origin > inputs.encoding.origin:
             block_limit //= ORIGIN_SLICE_COUNT
             inputs.forecaster.prepare_origin(inputs.encoding, self._next_origin, block_limit)
+
+    def screen_deferred_blocks(self) -> None:
+        """Screen the next few blocks that have deferred readings. A publication then has them."""
+        blocks, self.has_screening_slice = self._history.blocks, False
+        indexes = [*range(self._screening_index, len(blocks)), *range(self._screening_index)]
+        for index in [x for x in indexes if blocks[x].deferred][:MAX_REFRESHED_BLOCK_COUNT]:
+            blocks[index].screen_deferred_readings()
+            self._screening_index = index + 1
 
     def may_expire_in_step(self, monotonic: float) -> bool:
         """Return whether a large site's step that starts now could outlast the served inputs."""

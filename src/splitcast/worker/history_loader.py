@@ -54,8 +54,8 @@ MAX_RECENT_AGE_S = 900  # screening usually resumes from a checkpoint just befor
 MAX_LATE_AGE_S, MAX_LATE_BLOCK_COUNT = 2 * HOUR_S, 4
 MAX_RECENT_ROW_COUNT = 64
 MIN_SCATTERED_BLOCK_COUNT = 5  # fewer are screened and forecast within a tenth of a second
-# A new origin usually ends a deferral before this time. Otherwise each pass of the maintenance
-# screens a share of the blocks.
+# The engine ends a deferral before this time, unless it is idle or overloaded. Otherwise each pass
+# of the maintenance screens a share of the blocks.
 MAX_DEFERRAL_S, OVERDUE_BLOCK_SHARE = 65.0, 0.25
 RECENT_TIMEOUT_S = 0.25  # for a block that is being copied or saved
 MAX_PENDING_VALUE_COUNT = 32_000_000  # of old readings; the blocks with more are built again
