@@ -145,7 +145,7 @@ class BatchCache:
         if set_length == CYCLE_LENGTH or (last_step is None and self._schedule.has_long_windows):
             return
         period = set_length // CYCLE_LENGTH * self._span
-        lead = period if block_count > 1 else 0
+        lead = period + CYCLE_LENGTH if block_count > 1 else 0  # a cycle of slack for `run_tasks`
         first_due = step - step % set_length if last_step is None else last_step + lead + 1
         self.tasks.extend(  # with those of skipped steps, and of the steps before the start
             (index, due - due % set_length + set_length + due % set_length // period * self._span)
