@@ -14,11 +14,12 @@ from weakref import WeakKeyDictionary
 
 import numpy as np
 
+from splitcast.compiler.padding import WIDTH_STEP
 from splitcast.history.column_view import BlockColumns, ColumnView
 from splitcast.history.deferral import DeferredReadings
 from splitcast.model import network
 from splitcast.model.block_network import BlockInputs
-from splitcast.model.features import WIDTH_STEP, build_inputs
+from splitcast.model.features import build_inputs
 from splitcast.model.network import HEAD_COUNT, Attention
 from splitcast.model.parameters import select_member
 from splitcast.model.split_network import SplitNetwork
