@@ -94,7 +94,7 @@ def test_random_programs_that_write_their_arrays_run_exactly():
             assert np.array_equal(inputs, expected_inputs), seed
 
 
-def test_threads_share_the_workspace_while_it_grows_and_their_outputs_stay_valid():
+def test_outputs_stay_valid_while_threads_run_one_function_and_their_workspaces_grow():
     compiled = CompiledFunction(lambda values: [(values * 2 + 1) * 3])
     inputs = [np.full(100_000 * (1 + index % 8), index, np.float32) for index in range(32)]
     with ThreadPoolExecutor(4) as pool:

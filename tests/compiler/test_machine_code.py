@@ -1,3 +1,4 @@
+import fcntl
 import os
 import subprocess
 import sys
@@ -32,6 +33,18 @@ def test_sites_that_start_together_generate_the_code_once_per_processor(generate
         assert set(pool.map(read_machine_code, [TARGET] * 32)) == {b"code 0"}
     assert read_machine_code(OTHER_TARGET) == b"code 1"
     assert read_machine_code(TARGET) == b"code 0"
+
+
+@pytest.mark.parametrize("is_written", [False, True])
+def test_paused_site_that_holds_the_lock_stalls_no_other(
+    generated, tmp_path, monkeypatch, is_written
+):
+    read_machine_code(TARGET)
+    [path] = tmp_path.glob("splitcast/*")
+    monkeypatch.setattr(machine_code, "LOCK_TIMEOUT_S", 3600 if is_written else 0.1)
+    with path.open("rb" if is_written else "wb") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        assert read_machine_code(TARGET) == (b"code 0" if is_written else b"code 1")
 
 
 @pytest.mark.parametrize(

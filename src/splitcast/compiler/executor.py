@@ -27,15 +27,21 @@ _get_encoder = cache(InstructionEncoder)
 _ANCHOR = np.zeros(1, np.uint8)  # the argument from whose address that of a constant is counted
 _ITEMS_OFFSET = tuple.__basicsize__
 
-# The temporaries of all programs. No two run at the same time, and none keeps a value in it.
-_workspace: Array = np.zeros(0, np.uint8)
-_workspace_lock = threading.Lock()
+
+class _Workspace(threading.local):
+    """The temporaries of all programs that a thread runs, which share it to stay cached."""
+
+    memory: Array = np.zeros(0, np.uint8)
+
+
+_workspace = _Workspace()
 
 
 class Program(NamedTuple):
     """The instructions of a function for inputs of certain shapes and types."""
 
     run_table: Callable[[int], None]  # takes the address of the arguments in a tuple
+    workspace_size: int
     written_indexes: list[int]  # of the inputs
     output_signatures: list[tuple[tuple[int, ...], DTypeLike]]
     referenced_arrays: list[Array]  # the table and the constants
@@ -62,12 +68,14 @@ class CompiledFunction:
             if len(self._programs) >= MAX_PROGRAM_COUNT:
                 self._programs.clear()
             program = self._programs[key] = self._build_program(inputs, list(named_inputs))
-        run_table, written_indexes, output_signatures, _ = program
+        run_table, workspace_size, written_indexes, output_signatures, _ = program
         for index in written_indexes:
             if not inputs[index].flags.carray:
                 raise ValueError(f"input {index} is written, but read-only or not contiguous")
+        if len(memory := _workspace.memory) < workspace_size:
+            memory = _workspace.memory = allocate_aligned(workspace_size, np.uint8)
         outputs = [*starmap(np.empty, output_signatures)]
-        arguments = (_ANCHOR, _workspace, *map(np.ascontiguousarray, inputs), *outputs)
+        arguments = (_ANCHOR, memory, *map(np.ascontiguousarray, inputs), *outputs)
         run_table(id(arguments) + _ITEMS_OFFSET)
         return outputs
 
@@ -81,7 +89,6 @@ class CompiledFunction:
             output[...] = result
         calls = plan.remove_copies(plan.fuse_additions(plan.remove_unused_calls(trace.calls)))
         spans = plan.allocate_temporaries(calls)
-        _reserve_workspace(max((span.stop for span in spans.values()), default=0))
 
         constants = {x.buffer for call in calls for x in call.views if x.buffer.role == "constant"}
         anchor_address = get_address(_ANCHOR)
@@ -92,6 +99,7 @@ class CompiledFunction:
         written = {call.views[0].buffer for call in calls}
         return Program(
             partial(load_entry_point(self._target), get_address(table), table.nbytes),
+            max((span.stop for span in spans.values()), default=0),
             [index for index, item in enumerate(inputs) if item.buffer in written],
             list(map(_get_signature, outputs)),
             [table, *(buffer.array for buffer in constants)],
@@ -103,10 +111,3 @@ def allocate_aligned(size: int, dtype: DTypeLike) -> Array:
     byte_count = size * np.dtype(dtype).itemsize
     memory = np.zeros(byte_count + plan.ALIGNMENT, np.uint8)
     return memory[-get_address(memory) % plan.ALIGNMENT :][:byte_count].view(dtype)
-
-
-def _reserve_workspace(size: int) -> None:
-    global _workspace
-    with _workspace_lock:
-        if len(_workspace) < size:
-            _workspace = allocate_aligned(size, np.uint8)

@@ -11,6 +11,7 @@ import mmap
 import os
 import subprocess
 import sys
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import cache
@@ -22,9 +23,10 @@ from splitcast.compiler.loops import Target
 from splitcast.release import read_package_file
 
 CHECKSUM_SIZE = 16
+LOCK_TIMEOUT_S, POLL_PERIOD_S = 10.0, 0.05  # the site that holds the lock may be paused
 # The arguments are the address and size of a table, and the address of a tuple's first item. A call
-# keeps the GIL, so no two of them run at the same time.
-_PROTOTYPE = ctypes.PYFUNCTYPE(None, ctypes.c_void_p, ctypes.c_int64, ctypes.c_void_p)
+# releases the GIL.
+_PROTOTYPE = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_int64, ctypes.c_void_p)
 _DATA_OFFSET = object.__basicsize__  # of an ndarray's data pointer, which NumPy's ABI fixes
 
 _mappings: list[mmap.mmap] = []
@@ -52,15 +54,25 @@ def read_machine_code(target: Target) -> bytes:
     except OSError:
         return _generate_code(script, request)
     with open(descriptor, "r+b", buffering=0) as file:
-        fcntl.flock(file, fcntl.LOCK_EX)  # of sites that start together, one generates the code
-        content = file.read()
-        checksum, code = content[:CHECKSUM_SIZE], content[CHECKSUM_SIZE:]
-        if checksum != xxhash.xxh3_128_digest(key + code):
+        # Of sites that start together, one generates the code.
+        deadline = time.monotonic() + LOCK_TIMEOUT_S
+        while not _read_valid_code(descriptor, key) and time.monotonic() < deadline:
+            with suppress(OSError):
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            time.sleep(POLL_PERIOD_S)
+        if not (code := _read_valid_code(descriptor, key)):
             code = _generate_code(script, request)
             with suppress(OSError):  # a full disk
-                file.truncate(0)
-                os.pwrite(descriptor, xxhash.xxh3_128_digest(key + code) + code, 0)
+                file.truncate(file.write(xxhash.xxh3_128_digest(key + code) + code))
         return code
+
+
+def _read_valid_code(descriptor: int, key: bytes) -> bytes:
+    """Return no bytes if the file is incomplete, damaged or that of another key."""
+    content = os.pread(descriptor, os.fstat(descriptor).st_size, 0)
+    checksum, code = content[:CHECKSUM_SIZE], content[CHECKSUM_SIZE:]
+    return code if checksum == xxhash.xxh3_128_digest(key + code) else b""
 
 
 def _open_cache_file(name: str) -> int:
