@@ -70,6 +70,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [Speed, congestion, and a longer pretraining](model-congestion.md)
 - [Leakage: the attack, and the choice of pooling and noise](leakage.md)
 - [A learned reliability of readings](reading-reliability.md)
+- [The pool ledger: one set of detectors per time](pool-ledger.md)
 - [Slots with dead detectors, and what differencing reveals](slots-with-dead-detectors.md)
 - [Few trained slots against frozen correlated groups](slot-count.md)
 

@@ -8,10 +8,9 @@ from pretraining import augmentation
 from pretraining.augmentation import draw_log_uniform
 from pretraining.disruptions import add_disruptions, hide_dead_detectors
 from pretraining.networks import RoadNetwork
+from pretraining.pooling import RegionPooling
 from splitcast.history.congestion import compute_free_flow_speeds
 from splitcast.model import correlations
-from splitcast.model.config import ModelConfig
-from splitcast.model.disclosure import DisclosureRules
 from splitcast.model.features import Inputs, build_inputs
 from splitcast.model.network import Pairs, Slots, Weights, encode_groups, mask_slots
 from splitcast.model.road_graph import (
@@ -30,8 +29,6 @@ from splitcast.schema.time_grid import DAY_S, HOUR_S, TimeGrid
 SITE_SHAPES = ((4, 32), (4, 32), (3, 46), (3, 46), (2, 64), (8, 16), (16, 6), (24, 3))
 MAX_DAYS = 63
 CORRELATION_ROW_COUNT = 384
-# The union of low-count groups would span sites here.
-DISCLOSURE = ModelConfig(low_count=0)
 
 
 @dataclass(frozen=True)
@@ -63,10 +60,7 @@ class Episode:
         self.site_count, self._site_size = shape or SITE_SHAPES[random.integers(len(SITE_SHAPES))]
         names, groups = self._assign_sites(network)
         self._load_values(network, names)
-        membership = np.zeros((len(names), len(groups)), np.float32)
-        for index, group in enumerate(groups):
-            membership[group, index] = 1
-        self._disclosure = DisclosureRules(membership, DISCLOSURE)
+        self._pooling = RegionPooling(names, groups, self._site_size, network.links)
         self._slot_sites = np.array([group[0] // self._site_size for group in groups])
         long_history_s = random.choice([28, 1000, 1000]) * DAY_S
         self._history_s = np.array(
@@ -137,7 +131,7 @@ class Episode:
         return Slots(mask_slots(embeddings, presence))
 
     def _encode_slots(self, weights: Weights, inputs: Inputs) -> Floats:
-        pooling = self._disclosure.compute_pooling(inputs, self.means)
+        pooling = self._pooling.compute_pooling(inputs, self.means)
         live = encode_groups(weights, inputs.features, pooling.live_weights)
         return np.concatenate([live, pooling.expectations], 1).transpose(0, 2, 1)
 

@@ -1,6 +1,6 @@
 # Review of blocks, edge layouts and a site's own detectors
 
-An independent review of [blocks](../blocks.md). All times are from single runs on a shared machine of 32 cores, with the site's processes at normal priority.
+An independent review of [blocks](../blocks.md). [The pool ledger](../pool-ledger.md) has since replaced `GroupLedger`. All times are from single runs on a shared machine of 32 cores, with the site's processes at normal priority.
 
 ## A site without its ledger sent overlapping groups
 
@@ -23,8 +23,8 @@ A second review examined four cases that the rule did not cover. All are real, a
 | Case | Result |
 |---|---|
 | A restored site has an outdated manifest, and all neighbors are silent | Fixed: without an answer, the site assumes a revision. Only `site force-recovery` leads there, and the neighbors then train less on that site for up to `history_days`. |
-| The union of the low-count groups changes | Open, as [PV1](bug-pv1-low-count-union-changes.md). |
-| A change of `group_size` is lost with the state | Open, as [PV2](bug-pv2-group-size-lost-with-state.md). |
+| The union of the low-count groups changes | Fixed later, as [PV1](bug-pv1-low-count-union-changes.md). |
+| A change of `group_size` is lost with the state | Fixed later, as [PV2](bug-pv2-group-size-lost-with-state.md). |
 | Members are dead only at some times | A limit of a mean over the live members, stated in docs/privacy.md. |
 
 ## What held

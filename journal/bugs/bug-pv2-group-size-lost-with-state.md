@@ -1,10 +1,10 @@
-# PV2: a change of `group_size` is lost with the state
+# PV2: a change of `group_size` was lost with the state
 
-State: open
+State: fixed
 
-**Cause.** A site without a current ledger withholds the past only if the manifest may have had a revision. `group_size` is a setting, so changing it makes none.
-A checkpoint of 0.6.0 has no ledger either. That release sent the new groups for past times after every change of `group_size`.
+**Cause.** A site without a current ledger withheld the past only if the manifest might have had a revision. `group_size` is a setting, so changing it makes none.
+A checkpoint of 0.6.0 has no ledger either.
 
-**Why it is open.** After a loss, nothing at the site shows the former value. The only safe rule withholds the past after every loss, which [the review](blocks-review.md) rejected for its cost.
+**Fix.** After every loss, restore or upgrade, the site sends for earlier times only [the pools that its ledger has](../pool-ledger.md). The guess from revisions is deleted.
 
-**Test.** `test_lost_site_withholds_the_past_after_a_change_of_group_size` is expected to fail.
+**Test.** `test_site_withholds_the_past_whose_pools_it_does_not_know`, with both group sizes.

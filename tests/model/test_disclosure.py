@@ -1,12 +1,9 @@
-from types import SimpleNamespace
-
 import numpy as np
 import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
 from splitcast.model.config import ModelConfig
-from splitcast.model.disclosure import DisclosureRules
-from splitcast.model.features import EXPECTATION_COUNT
+from splitcast.model.disclosure import MERGED_SIZE_FACTOR
 from splitcast.model.network import CHANNEL_COUNT
 from splitcast.model.split_network import arrange_slots
 from splitcast.protocol.codec import FrameDecoder, FrameEncoder
@@ -159,18 +156,76 @@ def test_raised_low_count_hides_the_counts_just_above_the_default(low_count, is_
     assert (len(embeddings) <= 2) == is_hidden
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PV1: no ledger records the union")
+def get_sent_sets(region, origin):
+    """Return the detector indexes in the live channels of each slot of site a."""
+    live = region.models["a"].create_forecaster().encode_live(region.histories["a"], origin).live
+    names = [name for group in live.site.layout.chunks[0].groups for name in group]
+    weights = live.chunks["flow"][0].live_weights[0]
+    return [{int(names[index][1:]) for index in np.flatnonzero(item)} for item in weights.T]
+
+
+def create_region(flows):
+    region = LockstepRegion({"a": flows.shape[1], "b": 6}, history_days=4)
+    add_flows(region.clear_history("a"), NOON, flows)
+    return region
+
+
 def test_union_of_low_count_groups_for_one_time_does_not_change_by_one_detector():
     """The last group has 2 dead members, and one whose mean count rises past low_count."""
-    rules = DisclosureRules(np.repeat(np.eye(5, dtype=np.float32), 3, axis=0), ModelConfig())
-    is_live = np.arange(15)[None] < 13
-    inputs = SimpleNamespace(
-        has_profile=is_live,
-        has_reading=np.repeat(is_live[:, None], 3, axis=1),
-        expectations=np.zeros((1, EXPECTATION_COUNT, 15), np.float32),
-    )
-    before, after = (
-        rules.compute_pooling(inputs, np.array([3] * 12 + [mean, np.nan, np.nan])).live_weights > 0
-        for mean in (4.9, 5.1)
-    )
-    assert (before != after)[0, :, 0].sum() != 1
+    flows = generate_flows(15, mean=3)
+    flows[:, 13:] = np.nan
+    region = create_region(flows)
+    before = get_sent_sets(region, NOON)
+    flows[:, 12] += 3
+    add_flows(region.histories["a"], NOON, flows)
+    assert before[0] == set(range(13))
+    assert get_sent_sets(region, NOON) == before
+    assert get_sent_sets(create_region(flows), NOON)[0] == set(range(12))
+
+
+def test_group_with_a_dead_member_is_merged_with_the_nearest_groups():
+    flows = generate_flows(24)
+    flows[-288:, 0] = np.nan
+    sets = get_sent_sets(create_region(flows), NOON)
+    merged = next(item for item in sets if 1 in item)
+    assert merged == set(range(1, len(merged) + 1))
+    assert len(merged) >= MERGED_SIZE_FACTOR * 3
+    assert all(sets)
+    assert set().union(*sets) == set(range(1, 24))
+
+
+def test_pool_is_withheld_until_its_late_member_reports():
+    flows = generate_flows(4)
+    region = create_region(flows)
+    assert get_sent_sets(region, NOON) == [{0, 1, 2, 3}]
+    add_flows(region.histories["a"], NOON + 300, [[140, 150, 160, np.nan]])
+    assert get_sent_sets(region, NOON + 300) == [set()]
+    add_flows(region.histories["a"], NOON + 300, [[140, 150, 160, 170]])
+    assert get_sent_sets(region, NOON + 300) == [{0, 1, 2, 3}]
+
+
+def test_dead_member_leaves_its_pool_and_a_backfill_does_not_return_it():
+    flows = generate_flows(4, 8)[: 7 * 288 + 24]
+    region, origins = create_region(flows[:-24]), range(NOON, NOON + 7500, 300)
+    partial = flows[-24:] * [1, 1, 1, np.nan]
+    add_flows(region.histories["a"], origins[-1], partial)
+    before = [get_sent_sets(region, origin) for origin in origins]
+    assert (before[0], before[-1]) == ([{0, 1, 2, 3}], [{0, 1, 2}])
+    add_flows(region.histories["a"], origins[-1], flows[-24:])
+    assert get_sent_sets(region, origins[-1]) == before[-1]
+
+
+def test_pools_outlast_an_outage_and_resume_with_the_feed():
+    flows = generate_flows(4)
+    flows[-24:, 3] = np.nan
+    region = create_region(flows)
+    assert get_sent_sets(region, NOON) == [{0, 1, 2}]
+    for origin in (NOON + 3600, NOON + 7200):
+        encoding = region.models["a"].create_forecaster().encode_live(region.histories["a"], origin)
+        assert (encoding.embeddings[0, 0, :CHANNEL_COUNT] != 0).tolist() == [False] * 2 + [True] * 4
+    add_flows(region.histories["a"], NOON + 7800, flows[-2:] + 3)
+    assert get_sent_sets(region, NOON + 7800) == [{0, 1, 2}]
+
+
+def test_feed_that_is_3_bins_late_is_sent():
+    assert all(get_sent_sets(create_region(generate_flows(9)), NOON + 900))

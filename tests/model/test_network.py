@@ -155,8 +155,7 @@ def test_implausible_embedding_counts_as_missing(value):
 def test_saturated_embedding_is_accepted_after_quantization():
     channels = np.full((1, CHANNEL_COUNT, SLOT_COUNT), CHANNEL_LIMIT, np.float32)
     channels[0, 0, 0] = 1e-4  # rounds to the level next to zero
-    site = SplitNetwork(
-        create_layout(create_manifest({"a": 3, "b": 3}), "a"), "flow", ModelConfig()
-    )
+    manifest = create_manifest({"a": 3, "b": 3})
+    site = SplitNetwork(create_layout(manifest, "a"), manifest.parameters, ModelConfig())
     embeddings = site.pack_embeddings(channels[:, :2], channels[:, 2:], "flow")
     assert arrange_slots(dequantize_rows(quantize_rows(embeddings)), np.True_, 0).all()

@@ -41,7 +41,7 @@ def permit_four_steps(monkeypatch):
         monkeypatch.setattr(module, "MAX_STALENESS", 4)
 
 
-@patch_function(DigestModel, "load_state")
+@patch_function(DigestModel, "load_weights")
 def ignore_saved_weights(original, self, state):
     return None
 

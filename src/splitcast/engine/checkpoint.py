@@ -38,7 +38,6 @@ class Checkpoint(Struct, frozen=True, kw_only=True):
     origin_removal_count: int = 0
     own_origin: int = 0
     has_uncounted_removal: bool = False  # no serving neighbor has answered since a loss or restore
-    manifest_revision: int = 0  # in use at this step; not saved before 0.7.0
     # See protocol/clock.py. Releases before 0.6.0 saved none, which stands for `region_time`.
     justified_time: float | None = None
 

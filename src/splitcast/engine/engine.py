@@ -18,8 +18,6 @@ them together.
 import math
 from dataclasses import dataclass, field
 
-from msgspec.structs import replace
-
 from splitcast.engine.checkpoint import (
     AuditRecord,
     Checkpoint,
@@ -39,6 +37,7 @@ from splitcast.history.history import History
 from splitcast.history.site_history import SiteHistory
 from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import LiveEncoding
+from splitcast.model.pool_ledger import POOL_STATE_NAME
 from splitcast.model.site_model import SiteModel
 from splitcast.protocol.clock import RegionClock
 from splitcast.protocol.codec import LIVE, MESSAGE_HEADER_SIZES, MESSAGE_SIZES
@@ -170,6 +169,7 @@ class Engine:
         self._pending: tuple[Checkpoint, PreparedForecast, float | None] | None = None
         self._confirmed: PreparedForecast | None = None  # saved, but not published yet
         self._live_encoding: LiveEncoding | None = None
+        self._packed_pools: object = None  # the `get_pool_state` of the newest checkpoint
 
     def reconfigure(
         self,
@@ -221,7 +221,7 @@ class Engine:
         recovery, exchange = self.recovery, self.exchange
         if not recovery.is_complete and recovery.try_complete(now, len(self.neighbors)):
             self._last_slot = self.checkpoint.step  # a slot with only heartbeats can still be run
-            self._withhold_unknown_groups(now)
+            self._withhold_unrecorded_pools(now)
             self._resume_saved_step(now)
         if recovery.is_complete and now.monotonic >= self._slew_time:
             self._slew_time = now.monotonic + SLEW_PERIOD_S
@@ -291,7 +291,8 @@ class Engine:
 
     def abort_steps(self, cause: str) -> None:
         """Return to the last saved step. The gradients that the steps consumed stay consumed."""
-        self.model.load_state(unpack_arrays(self.checkpoint.model_state))
+        self.model.load_weights(unpack_arrays(self.checkpoint.model_state))
+        self._packed_pools = None
         self.exchange.discard_step()
         self._pending = self._live_encoding = None
         self.commit_error = cause
@@ -372,19 +373,11 @@ class Engine:
             for item, message, time in zip(neighbors, messages, expiry_times, strict=True)
         ]
 
-    def _withhold_unknown_groups(self, now: Instant) -> None:
-        """Steps that the disk lacks may have sent the groups of a later revision (see GroupLedger).
-
-        If no neighbor has answered, the site's own manifest may be outdated too.
-        The next step saves the changed model state, even without an update.
-        """
-        revisions = [item.terms.manifest_revision for item in self.neighbors.values() if item.terms]
-        revision = max(self.manifest.revision, max(revisions, default=math.inf))
-        is_revised = revision > self.checkpoint.manifest_revision
-        if is_revised and (self._was_lost_or_restored or self.recovery.lost_span):
-            self.model.withhold_groups(self.publisher.get_origin(now.wall))
-            state = pack_arrays(self.model.get_state(), self.checkpoint.model_state)
-            self.checkpoint = replace(self.checkpoint, model_state=state)
+    def _withhold_unrecorded_pools(self, now: Instant) -> None:
+        """Steps that the disk lacks, and those of releases before 0.7.0, sent unknown pools."""
+        has_ledger = POOL_STATE_NAME in self.checkpoint.model_state
+        if self._was_lost_or_restored or self.recovery.lost_span or not has_ledger:
+            self.model.withhold_unrecorded_pools(self.publisher.get_origin(now.wall))
 
     def _resume_saved_step(self, now: Instant) -> None:
         """Serve the saved step if its slot is still current, so no later one can exist (P5)."""
@@ -443,8 +436,9 @@ class Engine:
         for neighbor_id, neighbor in self.neighbors.items():
             neighbor_times[neighbor_id] = now.monotonic + neighbor.clock_offset
             peer_records[neighbor_id] = neighbor.record
-        state = previous.model_state
-        state = pack_arrays(self.model.get_state(), state) if is_update else state
+        state, pools = previous.model_state, self.model.get_pool_state()
+        if is_update or pools is not self._packed_pools:
+            state, self._packed_pools = pack_arrays(self.model.get_state(), state), pools
         checkpoint = Checkpoint(
             step=step,
             update_count=previous.update_count + is_update,
@@ -463,7 +457,6 @@ class Engine:
             origin_removal_count=origins.removal_count,
             own_origin=origins.own_time,
             has_uncounted_removal=self._has_uncounted_removal,
-            manifest_revision=self.manifest.revision,
             peer_records=peer_records,
         )
         audit_record = AuditRecord(

@@ -12,10 +12,11 @@ from splitcast.evaluation.backtest import plan_jobs
 from splitcast.evaluation.cases import Backtest
 from splitcast.evaluation.dataset import Dataset, check_site_readings, restrict_manifest
 from splitcast.evaluation.inversion import invert_encoder
-from splitcast.evaluation.leakage_cases import CASES, build_case, choose_edge
+from splitcast.evaluation.leakage_cases import CASES, LeakageCase, build_case, choose_edge
 from splitcast.evaluation.leakage_observer import Observations, Versions, observe_neighbor
 from splitcast.evaluation.metrics import Float64s
 from splitcast.evaluation.parallel import Frames, Job, ProgressCallback, run_jobs
+from splitcast.evaluation.pool_attack import attack_pools
 from splitcast.evaluation.reconstruction import (
     find_max_correlation,
     reconstruct_blind,
@@ -27,6 +28,7 @@ from splitcast.evaluation.series import BinSeries, compute_window_means, fill_mi
 from splitcast.evaluation.site_runner import RunOptions
 from splitcast.protocol.messages import BATCH_SIZE, MessageKind
 from splitcast.region.manifest import Manifest
+from splitcast.schema.arrays import Booleans
 from splitcast.schema.quantities import HORIZONS_MIN
 from splitcast.schema.time_grid import DAY_S
 
@@ -35,8 +37,9 @@ MIN_DAYS = 3
 TRAINED_DAYS = 28
 ATTACKED_DAYS = 7
 DEFAULT_UPDATE_COUNT = 96_000 // BATCH_SIZE  # the neighbor sees a 5-minute row several times
-MIN_COVERAGE = 0.5  # detectors with fewer of their readings present are not scored
+MIN_COVERAGE = 0.5  # of the site's rows with readings; a detector with fewer is not scored
 HARMONIC_COUNT = 12
+CHANGE_ROW_COUNT = 2
 EMBEDDING_LAGS = range(-2, 4)  # in intervals, around the first sample that contains a reading
 GRADIENT_LAGS = range(-1, 2)  # around each sample that has a reading as its label or newest input
 
@@ -73,10 +76,17 @@ def measure_leakage(
         )
         for name in case_names
     }
+    intact = {
+        name: dataset.select_detectors(backtest.manifest.sites[site_id].detectors)
+        for name, backtest in backtests.items()
+        if CASES[name].has_changing_members
+    }
     jobs = [
         job
         for name, backtest in backtests.items()
-        for job in plan_jobs(name, backtest, options, partial(observe_neighbor, CASES[name]))
+        for job in plan_jobs(
+            name, backtest, options, partial(observe_neighbor, CASES[name], intact.get(name))
+        )
     ]
     observations = {
         (name, owner_id): result
@@ -87,7 +97,9 @@ def measure_leakage(
         observed = observations[name, observer_id]._replace(
             sent_live=observations[name, site_id].sent_live
         )
-        program = partial(_attack_site, backtest, site_id, observer_id, observed)
+        program = partial(
+            _attack_site, backtest, site_id, observer_id, observed, CASES[name], intact.get(name)
+        )
         jobs.append(Job(name, {site_id: program}, {site_id: ()}, round_count=1, cost=1))
     results = run_jobs(jobs, lambda done: report_progress((1 + done) / 2))
     cases = {name: result for name, _, result in results}
@@ -100,7 +112,12 @@ def measure_leakage(
 
 
 def _attack_site(
-    backtest: Backtest, site_id: str, observer_id: str, observations: Observations
+    backtest: Backtest,
+    site_id: str,
+    observer_id: str,
+    observations: Observations,
+    case: LeakageCase,
+    intact: Dataset | None,
 ) -> Generator[Frames, Frames, dict[str, Any]]:
     """Return {} if the case leaves the site no detector to score."""
     yield {}
@@ -109,11 +126,12 @@ def _attack_site(
     rows = slice(-ATTACKED_DAYS * day_rows, None)
     dataset = backtest.select_sites(site_id)
     readings = dataset.target_values[rows].astype(float)
-    is_scored = np.isfinite(readings).mean(axis=0) >= MIN_COVERAGE
+    is_present = np.isfinite(readings)
+    is_scored = is_present.sum(axis=0) >= MIN_COVERAGE * is_present.any(axis=1).sum()
     is_scored &= standardize_columns(readings).std(axis=0) > 0.5
     if not is_scored.any():
         return {}
-    readings = readings[:, is_scored]
+    readings, delays = readings[:, is_scored], case.draw_delays(dataset)
     dataset = dataset.select_detectors(tuple(compress(dataset.detector_ids, is_scored)))
     observer = backtest.select_sites(observer_id)
 
@@ -129,9 +147,9 @@ def _attack_site(
     sources["both"] = np.hstack([sources["embeddings"], sources["gradients"]])
     own = _build_own_columns(observer.target_values[rows].astype(float), day_rows)
     assert observations.sent_live is not None
-    replayed, late_columns = observations.sent_live
-    versions = Versions(replayed, late_columns[:, is_scored])
-    return {
+    versions = observations.sent_live
+    versions = versions._replace(late_columns=versions.late_columns[:, is_scored])
+    results: dict[str, Any] = {
         "scored_detectors": readings.shape[1],
         "mean_reading": float(np.nanmean(readings)),
         "max_correlation": {
@@ -152,6 +170,45 @@ def _attack_site(
         },
         "known_encoder": _attack_with_encoder(dataset, observer, versions, gradients),
     }
+    if intact:
+        is_absent = np.isnan(dataset.target_values) if delays is None else delays[:, is_scored] > 0
+        intact = intact.select_detectors(dataset.detector_ids)
+        is_absent &= np.isfinite(intact.target_values)
+        results["known_pools"] = _attack_with_pools(dataset, intact, observer, versions, is_absent)
+    return results
+
+
+def _attack_with_pools(
+    dataset: Dataset, intact: Dataset, observer: Dataset, versions: Versions, is_absent: Booleans
+) -> dict[str, dict[str, float]]:
+    """Also grant the members of every slot, and the earlier readings of dead detectors.
+
+    `mae_at_changes` has the readings within CHANGE_ROW_COUNT rows of a failure or return.
+    """
+    day_rows = DAY_S // dataset.parameters.interval_s
+    known_count = max(dataset.row_count - ATTACKED_DAYS * day_rows, 2 * day_rows)
+    profile = _compute_known_profile(intact, known_count)
+    own = observer.target_values - _compute_known_profile(observer, known_count)
+    deviations = np.vstack(
+        [intact.target_values[:known_count], dataset.target_values[known_count:]]
+    )
+    assert versions.intact_channels is not None
+    estimates = attack_pools(
+        _build_own_columns(own, day_rows),
+        deviations - profile,
+        versions.intact_channels,
+        versions.pooled_rows,
+        known_count,
+    )
+    lags = range(-CHANGE_ROW_COUNT, CHANGE_ROW_COUNT + 1)
+    is_change = np.any([np.roll(is_absent, lag, axis=0) != is_absent for lag in lags], axis=0)
+    unknown, scores = dataset.target_values[known_count:].astype(float), {}
+    for name, values in zip(("unaided", "embeddings"), estimates, strict=True):
+        values = values + profile[known_count:]
+        errors = np.abs(np.maximum(values, 0) - unknown)[is_change[known_count:]]
+        change_mae = float(np.nansum(errors) / max(np.isfinite(errors).sum(), 1))
+        scores[name] = _score_estimates(values, unknown) | {"mae_at_changes": change_mae}
+    return scores
 
 
 def _attack_with_encoder(

@@ -10,10 +10,10 @@ from splitcast.evaluation.dataset import Dataset, restrict_manifest
 from splitcast.region.manifest import Manifest
 from splitcast.region.membership import get_detector_owners
 from splitcast.schema.arrays import Booleans, Floats
-from splitcast.schema.time_grid import HOUR_S
+from splitcast.schema.time_grid import DAY_S, HOUR_S
 
-# The spans are short, so that the known days show the attacker each subset of a group.
-DEAD_SHARE, DEAD_SPAN_S = 0.35, 6 * HOUR_S
+DEAD_SHARE = 0.35
+SHORT_SPAN_S = 6 * HOUR_S  # so that the known days show the attacker each subset of a group
 
 
 @dataclass(frozen=True)
@@ -26,14 +26,18 @@ class LeakageCase:
     is_stuck: bool = False
     mean_count: float | None = None  # thins every detector's counts to this mean
     # These change the reporting members of a group over time.
-    has_dead_spans: bool = False
+    dead_span_s: int = 0  # the duration of each failure of a detector
     late_fraction: float = 0.0  # of the readings, which arrive one interval after the live message
     has_backfills: bool = False  # the readings of each dead span arrive after it
+
+    @property
+    def has_changing_members(self) -> bool:
+        return bool(self.dead_span_s or self.late_fraction)
 
     def draw_delays(self, dataset: Dataset) -> Floats | None:
         """Return [row, detector]: the intervals by which a reading is late, or None if none is."""
         if self.has_backfills:
-            return np.where(_draw_dead_spans(dataset), np.inf, 0)
+            return np.where(_draw_dead_spans(dataset, self.dead_span_s), np.inf, 0)
         generator = np.random.default_rng(dataset.parameters.seed)
         is_late = generator.random(dataset.target_values.shape) < self.late_fraction
         return is_late.astype(np.float64) if self.late_fraction else None
@@ -53,9 +57,11 @@ CASES = {
     "all low counts": LeakageCase(mean_count=3.0),
     "6 moderate counts": LeakageCase(6, mean_count=10.0),
     "12 moderate counts": LeakageCase(12, mean_count=6.0),
-    "35% dead in turns": LeakageCase(has_dead_spans=True),
+    "35% dead in turns": LeakageCase(dead_span_s=SHORT_SPAN_S),
+    "35% dead for days": LeakageCase(dead_span_s=4 * DAY_S),
+    "35% dead by the hour": LeakageCase(dead_span_s=HOUR_S),
     "10% late": LeakageCase(late_fraction=0.1),
-    "35% backfilled": LeakageCase(has_backfills=True),
+    "35% backfilled": LeakageCase(dead_span_s=SHORT_SPAN_S, has_backfills=True),
 }
 
 
@@ -90,8 +96,8 @@ def build_case(
     generator = np.random.default_rng(manifest.parameters.seed)
     faulty = slice(case.intact_count, len(detectors))
     is_missing = generator.random(dataset.target_values[:, faulty].shape) < case.missing_fraction
-    if case.has_dead_spans:
-        is_missing |= _draw_dead_spans(dataset)[:, faulty]
+    if case.dead_span_s and not case.has_backfills:
+        is_missing |= _draw_dead_spans(dataset, case.dead_span_s)[:, faulty]
     for values in dataset.values.values():
         values[:, faulty][is_missing] = np.nan
         if case.is_stuck:
@@ -107,11 +113,11 @@ def build_case(
     ), dataset
 
 
-def _draw_dead_spans(dataset: Dataset) -> Booleans:
-    """Return [row, detector]: each detector is dead in DEAD_SHARE of its spans of DEAD_SPAN_S."""
+def _draw_dead_spans(dataset: Dataset, span_s: int) -> Booleans:
+    """Return [row, detector]: each detector is dead in DEAD_SHARE of its spans of span_s."""
     generator = np.random.default_rng(dataset.parameters.seed)
     row_count, detector_count = dataset.target_values.shape
-    span_rows = DEAD_SPAN_S // dataset.parameters.interval_s
+    span_rows = span_s // dataset.parameters.interval_s
     spans = np.arange(row_count)[:, None] + generator.integers(span_rows, size=detector_count)
     is_dead = generator.random((row_count // span_rows + 2, detector_count)) < DEAD_SHARE
     return np.take_along_axis(is_dead, spans // span_rows, axis=0)

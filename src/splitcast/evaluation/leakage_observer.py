@@ -1,6 +1,6 @@
 """Collects the embeddings and gradients that a curious neighbor receives."""
 
-from collections.abc import Generator
+from collections.abc import Generator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -10,9 +10,14 @@ from splitcast.evaluation.feeds import Feed
 from splitcast.evaluation.leakage_cases import LeakageCase
 from splitcast.evaluation.metrics import Float64s
 from splitcast.evaluation.parallel import Frames
+from splitcast.evaluation.pool_attack import PooledRows
 from splitcast.evaluation.schedule import BacktestSchedule
 from splitcast.evaluation.site_runner import BacktestSite, RunOptions
-from splitcast.model.network import LIVE_CHANNEL_COUNT
+from splitcast.model.features import FEATURES
+from splitcast.model.forecaster import Forecaster
+from splitcast.model.network import LIVE_CHANNEL_COUNT, encode_groups
+from splitcast.model.site_model import SiteModel
+from splitcast.model.split_network import unpack_live_channels
 from splitcast.protocol.batch_schedule import get_batch_origins, get_quantity_index
 from splitcast.protocol.messages import (
     EMBEDDING_SIZE,
@@ -39,6 +44,9 @@ class Versions(NamedTuple):
     # [row, detector, column] The values that differ most if the detector was late: their difference
     # and their live version. Zero in its other rows, which the observer is granted to know.
     late_columns: Float64s
+    # If the case's members change: each version, and `PooledRows.channels` without any fault.
+    pooled_rows: Sequence[PooledRows] = ()
+    intact_channels: Floats | None = None
 
 
 class Observations(NamedTuple):
@@ -53,6 +61,7 @@ class Observations(NamedTuple):
 
 def observe_neighbor(
     case: LeakageCase,
+    intact: Dataset | None,
     manifest: Manifest,
     site_id: str,
     dataset: Dataset,
@@ -86,31 +95,54 @@ def observe_neighbor(
             np.add.at(counts[message.kind], cells, 1)
     return Observations(
         {kind: _join_payloads(sums[kind] / np.maximum(counts[kind], 1)) for kind in BATCH_OFFSETS},
-        compute_versions(site, dataset, case) if options.is_scored else None,
+        compute_versions(site, dataset, case, intact) if options.is_scored else None,
     )
 
 
-def compute_versions(site: BacktestSite, dataset: Dataset, case: LeakageCase) -> Versions:
-    replayed = _compute_embeddings(site, dataset, np.zeros(dataset.target_values.shape))
+def compute_versions(
+    site: BacktestSite, dataset: Dataset, case: LeakageCase, intact: Dataset | None = None
+) -> Versions:
+    """`intact` has the readings that `dataset` lacks, if the case's members change."""
+    no_delays, delays = np.zeros(dataset.target_values.shape), case.draw_delays(dataset)
     late_columns = np.zeros((*dataset.target_values.shape, 2 * LIVE_CHANNEL_COUNT))
-    if (delays := case.draw_delays(dataset)) is not None:
-        live = _compute_embeddings(site, dataset, delays)
-        differences = (replayed - live) * (live != 0)
-        for column, is_late in enumerate((delays > 0).T):
-            scores = (is_late - is_late.mean()) @ np.abs(differences)
-            selected = np.argsort(-scores)[:LIVE_CHANNEL_COUNT]
-            values = np.hstack([differences[:, selected], live[:, selected]])
-            late_columns[:, column] = values * is_late[:, None]
-    return Versions(replayed, late_columns)
+    forecaster = _create_forecaster(site)  # whose first version of a row decides its pools
+    live, live_rows = _compute_embeddings(
+        forecaster, dataset, no_delays if delays is None else delays
+    )
+    if delays is None:
+        if intact is None:
+            return Versions(live, late_columns)
+        _, intact_rows = _compute_embeddings(_create_forecaster(site), intact, no_delays)
+        return Versions(live, late_columns, [live_rows], intact_rows.channels)
+    replayed, replayed_rows = _compute_embeddings(forecaster, dataset, no_delays)
+    differences = (replayed - live) * (live != 0)
+    for column, is_late in enumerate((delays > 0).T):
+        scores = (is_late - is_late.mean()) @ np.abs(differences)
+        selected = np.argsort(-scores)[:LIVE_CHANNEL_COUNT]
+        values = np.hstack([differences[:, selected], live[:, selected]])
+        late_columns[:, column] = values * is_late[:, None]
+    return Versions(replayed, late_columns, [live_rows, replayed_rows], replayed_rows.channels)
 
 
-def _compute_embeddings(site: BacktestSite, dataset: Dataset, delays: Floats) -> Float64s:
+def _create_forecaster(site: BacktestSite) -> Forecaster:
+    """Return one with the site's trained weights, which has recorded no pool."""
+    engine = site.engine
+    partition = tuple(block.detector_ids for block in engine.history.blocks)
+    model = SiteModel(engine.manifest, engine.site_id, engine.options.model, partition)
+    model.load_weights(engine.model.get_state())
+    return model.create_forecaster()
+
+
+def _compute_embeddings(
+    forecaster: Forecaster, dataset: Dataset, delays: Floats
+) -> tuple[Float64s, PooledRows]:
     """Return what the trained encoder sends to the only neighbor as each row arrives.
 
     `delays` [row, detector] are 0, 1 or infinite.
     """
-    forecaster, history = site.engine.model.create_forecaster(), Feed(dataset).history
+    history, target = Feed(dataset).history, dataset.parameters.target
     payloads: list[bytes | None] = []
+    channels, weights, late_masks = [], [], []
     for stop in range(1, dataset.row_count + 1):
         start = max(stop - 1 - (delays[stop - 2] == 1).any(), 0)
         block = dataset.get_block(start, stop)
@@ -119,7 +151,19 @@ def _compute_embeddings(site: BacktestSite, dataset: Dataset, delays: Floats) ->
         history.add_readings(ReadingBlock(block.timestamps, block.detector_ids, values))
         encoding = forecaster.encode_live(history, dataset.get_time(stop))
         payloads += quantize_payloads(encoding.embeddings)
-    return _join_payloads(dequantize_payloads(payloads, LIVE_ROW_COUNT).astype(float))
+        [chunk] = encoding.live.chunks[target]
+        assert chunk is not None
+        identity = np.eye(chunk.features.shape[2], dtype=np.float32)
+        channels.append(encode_groups(forecaster.parts[target].encoder, chunk.features, identity))
+        weights.append(chunk.live_weights)
+        late_masks.append(chunk.features[:, FEATURES["missing"].start] > 0.5)
+    embeddings = dequantize_payloads(payloads, LIVE_ROW_COUNT)
+    slots, [layout] = unpack_live_channels(embeddings[None, :, 0]), encoding.live.site.layout.chunks
+    group_values = slots[:, :, layout.slot_indexes] @ layout.slot_membership
+    rows = PooledRows(
+        np.concatenate(channels), np.concatenate(weights), group_values, np.concatenate(late_masks)
+    )
+    return _join_payloads(embeddings.astype(float)), rows
 
 
 def _join_payloads(values: Float64s) -> Float64s:

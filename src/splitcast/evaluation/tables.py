@@ -102,6 +102,15 @@ def build_leakage_tables(report: dict[str, Any]) -> Iterator[Table]:
                 for name, case in report["cases"].items()
             ],
         )
+    if pools := {x: y["known_pools"] for x, y in report["cases"].items() if "known_pools" in y}:
+        yield create_table(
+            "Known pools: MAE of the estimates (near a detector's failure or return)",
+            ["case", "unaided", "embeddings"],
+            [
+                [name, *map("{mae:.2f} ({mae_at_changes:.2f})".format_map, scores.values())]
+                for name, scores in pools.items()
+            ],
+        )
     yield create_table(
         "Largest correlation of one value with one detector (levels / changes)",
         ["case", "unaided", "embeddings", "gradients"],

@@ -17,6 +17,7 @@ from splitcast.model.block_network import list_quantities
 from splitcast.model.block_schedule import BlockSchedule
 from splitcast.model.config import ModelConfig
 from splitcast.model.correlations import get_detector_signals
+from splitcast.model.disclosure import select_gradient_sources
 from splitcast.model.encoder_inputs import ChunkInputs, pack_encoder_inputs
 from splitcast.model.features import EXPECTATION_COUNT, RELATIVE_UNIT
 from splitcast.model.network import MemberInputs, split_blocks
@@ -95,10 +96,7 @@ class BatchCache:
     def adopt_batches(self, other: "BatchCache") -> None:
         """Keep the batches of a previous model with the same groups, except for changed blocks."""
         site, previous = self._network, other._network
-        if (
-            not site.layout.has_same_slots(previous.layout)
-            or site.ledger.groups != previous.ledger.groups
-        ):
+        if not site.layout.has_same_slots(previous.layout):
             return
         indexes = {block: index for index, block in enumerate(site.blocks)}
         moves = {old: indexes[x] for old, x in enumerate(previous.blocks) if x in indexes}
@@ -205,7 +203,11 @@ class BatchCache:
             block_indexes = self._chunk_blocks[chunk_index]
             if batch.chunks[chunk_index] is None and batch.unprepared.isdisjoint(block_indexes):
                 inputs = site.gather_chunk(
-                    chunk_index, batch.encoder_inputs, batch.origins, batch.live_origin
+                    chunk_index,
+                    batch.quantity,
+                    batch.encoder_inputs,
+                    batch.origins,
+                    batch.live_origin,
                 )
                 chunk, batch.chunks[chunk_index] = site.layout.chunks[chunk_index], inputs
                 expectations = inputs.expectations @ chunk.slot_membership.T
@@ -242,7 +244,7 @@ class BatchCache:
             for item in (inputs.is_congested.astype(np.float32), inputs.has_label * label_weight)
             if quantity == "speed"
         ]
-        is_source = self._network.gradient_rules.select_gradient_sources(inputs, mean_counts)
+        is_source = select_gradient_sources(inputs, mean_counts, config)
         sources = split_blocks(is_source[:, None], 1)
         receivers, own = get_detector_signals(inputs, means)
         label_counts = inputs.has_label.reshape(len(batches), -1).sum(axis=1).tolist()

@@ -1,14 +1,18 @@
 """The encoder's inputs for one chunk of sent groups, gathered from the blocks of their members."""
 
 from collections.abc import Mapping
-from typing import NamedTuple, cast
+from functools import cache, partial
+from itertools import chain
+from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.model.disclosure import DisclosureRules, Pooling
+from splitcast.model.config import ModelConfig
+from splitcast.model.disclosure import BLOCKED_LABEL, DisclosureRules
 from splitcast.model.features import ENCODER_FEATURE_COUNT, EXPECTATION_COUNT, Inputs
-from splitcast.model.site_layout import ChunkLayout
-from splitcast.schema.arrays import Booleans, Floats
+from splitcast.model.pool_ledger import LIVE_SPAN_S, PAST_SPAN_S, PoolLedger, hash_name
+from splitcast.model.site_layout import SiteLayout
+from splitcast.schema.arrays import Booleans, Floats, Integers
 
 # The rows of a packed array, after the features.
 _EXPECTATIONS = slice(ENCODER_FEATURE_COUNT, ENCODER_FEATURE_COUNT + EXPECTATION_COUNT)
@@ -24,8 +28,6 @@ class ChunkInputs(NamedTuple):
 
 
 class _PoolingInputs(NamedTuple):
-    """The fields of `Inputs` that the disclosure rules read."""
-
     expectations: Floats
     has_profile: Booleans
     has_reading: Booleans
@@ -40,29 +42,77 @@ def pack_encoder_inputs(inputs: Inputs, mean_counts: Floats) -> Floats:
     return packed
 
 
-def gather_chunk_inputs(
-    chunk: ChunkLayout,
-    rules: DisclosureRules,
-    blocks: Mapping[int, Floats],
-    is_withheld: Booleans,
-    low_count: float,
-) -> ChunkInputs:
-    """`blocks` has results of `pack_encoder_inputs` by block index. Other members count as dead.
+class ChunkGatherer:
+    """Pools the detectors of one chunk as the ledger says, and records the pools that it lacks."""
 
-    The groups of is_withheld [B, group] get zeros.
-    """
-    packed = np.zeros((len(is_withheld), _ROW_COUNT, len(chunk.membership)), np.float32)
-    packed[:, _MEAN_COUNT] = np.nan
-    for index, block_columns, chunk_columns in chunk.sources:
-        if index in blocks:
-            packed[:, :, chunk_columns] = blocks[index].take(block_columns, axis=2)
-    inputs = _PoolingInputs(
-        packed[:, _EXPECTATIONS], packed[:, _HAS_PROFILE] > 0, packed[:, _HAS_READING] > 0
-    )
-    pooling = rules.compute_pooling(cast(Inputs, inputs), packed[0, _MEAN_COUNT])
-    if is_withheld.any():
-        # The low-count groups carry the mean of their union, which a new group may have changed.
-        is_low = (packed[0, _MEAN_COUNT] < low_count) @ chunk.membership > 0
-        is_sent = ~(is_withheld | (is_withheld.any(axis=1, keepdims=True) & is_low))
-        pooling = Pooling(*(item * is_sent[:, None] for item in pooling))
-    return ChunkInputs(packed[:, :ENCODER_FEATURE_COUNT].copy(), *pooling)
+    def __init__(
+        self, layout: SiteLayout, index: int, ledger: PoolLedger, config: ModelConfig
+    ) -> None:
+        self._index, self._ledger, self._chunk = index, ledger, layout.chunks[index]
+        groups, self._group_size = self._chunk.groups, config.group_size
+        self._rules = DisclosureRules(
+            list(map(len, groups)),
+            config,
+            cache(partial(layout.find_nearby_groups, index)),
+            list(map(hash_name, chain(*groups))),
+        )
+
+    def gather_inputs(
+        self, blocks: Mapping[int, Floats], quantity_index: int, origins: Integers, live_origin: int
+    ) -> ChunkInputs:
+        """`blocks` has results of `pack_encoder_inputs` by block index, with a row per origin.
+
+        Other members count as dead.
+        """
+        packed = np.zeros((len(origins), _ROW_COUNT, len(self._chunk.membership)), np.float32)
+        packed[:, _MEAN_COUNT] = np.nan
+        for index, block_columns, chunk_columns in self._chunk.sources:
+            if index in blocks:
+                packed[:, :, chunk_columns] = blocks[index].take(block_columns, axis=2)
+        inputs = _PoolingInputs(
+            packed[:, _EXPECTATIONS], packed[:, _HAS_PROFILE] > 0, packed[:, _HAS_READING] > 0
+        )
+        mean_counts, is_working = packed[0, _MEAN_COUNT], inputs.has_reading.any(axis=1)
+        is_working &= inputs.has_profile
+        labels = self._ledger.get_labels(self._index, quantity_index, origins)
+        free_counts = (is_working & (labels <= 0)).sum(axis=1).tolist()
+        for row, origin in enumerate(origins.tolist()):
+            if self._ledger.is_withheld(origin, live_origin):
+                continue
+            if free_counts[row] >= self._group_size:
+                is_free = labels[row] <= 0  # an earlier row may have recorded this span
+                added = is_free * self._rules.form_pools(
+                    inputs.has_reading[row], is_working[row] & is_free, mean_counts
+                )
+                span_s = LIVE_SPAN_S if origin == live_origin else PAST_SPAN_S
+            elif not labels[row].any():
+                added = self._predict_pools(
+                    quantity_index, origin, inputs.has_profile[row], mean_counts
+                )
+                span_s = LIVE_SPAN_S
+            else:
+                continue
+            if added.any():
+                self._ledger.record_labels(
+                    self._index, quantity_index, added, origin, span_s, live_origin
+                )
+                labels = self._ledger.get_labels(self._index, quantity_index, origins)
+        pooling = self._rules.compute_pooling(inputs, mean_counts, labels)
+        return ChunkInputs(packed[:, :ENCODER_FEATURE_COUNT].copy(), *pooling)
+
+    def _predict_pools(
+        self, quantity_index: int, origin: int, has_profile: Booleans, mean_counts: Floats
+    ) -> Integers:
+        """Return labels for a time at which the feed is down. Their pools send only expectations.
+
+        They are those of the previous span if it has any, since those should work after the outage.
+        """
+        previous: Integers
+        [previous] = self._ledger.get_labels(
+            self._index, quantity_index, np.array([origin - LIVE_SPAN_S])
+        )
+        if previous.max() > BLOCKED_LABEL:
+            return np.where(previous == BLOCKED_LABEL, 0, previous)
+        return self._rules.form_pools(
+            np.ones((3, len(previous)), np.bool_), has_profile, mean_counts
+        )

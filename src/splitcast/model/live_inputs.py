@@ -191,7 +191,7 @@ class LiveInputCache:
                         if block and quantity in block.quantities
                     }
                     results.append(
-                        site.gather_chunk(chunk_index, packed, np.array([origin]), origin)
+                        site.gather_chunk(chunk_index, quantity, packed, np.array([origin]), origin)
                     )
                 else:
                     results.append(None)

@@ -14,6 +14,7 @@ from splitcast.region.manifest import Link
 from splitcast.schema.arrays import Floats
 
 NEAREST_DETECTOR_COUNT = 24
+SEARCHED_DETECTOR_COUNT = 128  # around a group, by `rank_groups`
 DIRECTIONS = ((True, False), (False, True), (True, True))  # (downstream, upstream)
 
 Adjacency = dict[str, list[tuple[str, float]]]
@@ -95,6 +96,15 @@ def partition_detectors(
     elif pending:
         result.append(pending)
     return sorted(map(sorted, result))
+
+
+def rank_groups(adjacency: Adjacency, groups: Sequence[Sequence[str]], index: int) -> list[int]:
+    """Return the indexes of the other groups: the nearest by road, then the nearest by index."""
+    indexes = {name: other for other, group in enumerate(groups) for name in group}
+    nearest = islice(iterate_nearest(adjacency, groups[index]), SEARCHED_DETECTOR_COUNT)
+    reached = [indexes[name] for name, _ in nearest if name in indexes]
+    others = sorted(range(len(groups)), key=lambda other: abs(other - index))
+    return [*dict.fromkeys([index, *reached, *others])][1:]
 
 
 def compute_closeness(

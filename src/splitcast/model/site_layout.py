@@ -7,6 +7,7 @@ A chunk has sent groups, which the encoder pools together. Its members may lie i
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from itertools import chain
 from typing import NamedTuple
 
@@ -14,7 +15,13 @@ import numpy as np
 import xxhash
 
 from splitcast.model.edge_layout import EdgeSlots, Group, group_links
-from splitcast.model.road_graph import build_adjacency, compute_closeness, iterate_nearest
+from splitcast.model.road_graph import (
+    Adjacency,
+    build_adjacency,
+    compute_closeness,
+    iterate_nearest,
+    rank_groups,
+)
 from splitcast.region.blocks import Partition
 from splitcast.region.manifest import Link, Manifest
 from splitcast.schema.arrays import Floats, Integers
@@ -78,7 +85,8 @@ class SiteLayout:
         self.joined_indexes: Integers = np.concatenate(self.block_columns).argsort()
 
         received = [edges[key].received for key in site.neighbors]
-        attended = _select_neighbors(partition, received, [*chain(*links.values())])
+        self._links = [*chain(*links.values())]
+        attended = _select_neighbors(partition, received, self._links)
         self.block_neighbors: list[Integers] = [np.array(item, np.int64) for item in attended]
         # The same, but as a slice where they are consecutive, since a slice selects without a copy.
         self.neighbor_selections = list(map(_create_selection, attended))
@@ -108,6 +116,14 @@ class SiteLayout:
             _build_chunk(list(groups), start, self.slot_groups, positions)
             for start in range(0, len(groups), CHUNK_GROUP_COUNT)
         ]
+
+    def find_nearby_groups(self, chunk_index: int, group_index: int) -> list[int]:
+        """Return the indexes of the chunk's other groups, the nearest by road first."""
+        return rank_groups(self._adjacency, self.chunks[chunk_index].groups, group_index)
+
+    @cached_property
+    def _adjacency(self) -> Adjacency:
+        return build_adjacency(self._links, downstream=True, upstream=True)
 
     def has_same_slots(self, other: "SiteLayout") -> bool:
         """Return whether the chunks have the same groups, and send them in the same slots."""

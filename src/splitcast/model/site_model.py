@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import replace
+from typing import Any
 
 import xxhash
 from msgspec import structs
@@ -27,7 +28,7 @@ from splitcast.model.trainable import SharedWeights
 from splitcast.protocol.batch_schedule import get_cycle_count
 from splitcast.region.blocks import Partition
 from splitcast.region.manifest import Manifest, get_published_manifest
-from splitcast.schema.arrays import Booleans, Floats
+from splitcast.schema.arrays import Booleans, Floats, Integers
 from splitcast.schema.quantities import Quantity
 
 __all__ = ["EncodedBatch", "ReturnedGradient", "SiteModel", "TrainResult"]
@@ -47,6 +48,7 @@ class SiteModel:
     _observed: Prediction | None = None
     _prepared_edges: tuple[Manifest, dict[str, EdgeSlots]] | None = None
     _loss = 0.0
+    _has_updated = False  # since the last `load_weights`
     _schedule = BlockSchedule(1, 1)
 
     def __init__(
@@ -107,7 +109,7 @@ class SiteModel:
         The loss is that of the target's last batch.
         """
         assert self._history is not None, "encode_batch has not been called"
-        self._network.ledger.record_groups()
+        self._has_updated = True
         results = {}
         for quantity, model in self._models.items():
             returned = [item for item in returned_gradients if item[0].samples.quantity == quantity]
@@ -124,11 +126,10 @@ class SiteModel:
     def is_idle_step(self, step: int) -> bool:
         """Return whether `uses_per_batch` leaves `step` without training on labels.
 
-        An idle step saves no array, so the first step after `load_state` is never idle. It saves
-        the converted weights, and the groups whose embeddings the following steps send.
+        The first step after `load_weights` is never idle, so that it saves the converted weights.
         """
         is_idle = step % self._schedule.set_length < self._schedule.idle_length
-        return is_idle and self._network.ledger.is_recorded
+        return is_idle and self._has_updated
 
     @property
     def has_waiting_batches(self) -> bool:
@@ -141,9 +142,16 @@ class SiteModel:
             self._batches.schedule_next_set(self._history, step)
             self._batches.run_tasks(self._history, self._origin, block_limit)
 
-    def withhold_groups(self, last_origin: int) -> None:
-        """Send no group for a time up to last_origin. Call it before the first embedding."""
-        self._network.ledger.withhold_groups(last_origin)
+    def withhold_unrecorded_pools(self, last_origin: int) -> None:
+        """Send only recorded pools for times up to last_origin. Call it before any embedding."""
+        self._network.ledger.withhold_unrecorded(last_origin)
+
+    def get_pool_state(self) -> dict[str, Integers]:
+        """Return the pool ledger's part of `get_state`, as the same object until it changes.
+
+        Unlike the weights, it also changes without an update. Save it before sending any embedding.
+        """
+        return self._network.ledger.state
 
     def observe_prediction(self, prediction: Prediction) -> None:
         """Keep one served forecast per bin until its labels can weigh the members."""
@@ -168,17 +176,25 @@ class SiteModel:
         Those of the speed beside the target have a prefix, and are omitted until it has trained.
         """
         target, *others = self._models.values()
-        state = target.get_state()
-        state["sent_groups"] = self._network.ledger.state
+        state: dict[str, Any] = target.get_state()
+        state.update(self._network.ledger.state)
         for model in others:
             if model.has_trained:
                 state |= {f"{model.quantity}.{x}": y for x, y in model.get_state().items()}
         return state
 
-    def load_state(self, state: dict[str, Floats]) -> None:
-        """Copy state. If it started from other pretrained weights, training starts again."""
+    def load_state(self, state: dict[str, Any]) -> None:
+        """Copy the pool ledger and the weights of state. Call it before the first embedding."""
+        self._network.ledger.load_state(state)
+        self.load_weights(state)
+
+    def load_weights(self, state: dict[str, Floats]) -> None:
+        """Copy all but the pool ledger, on which cached batches and embeddings depend.
+
+        If state started from other pretrained weights, training starts again.
+        """
         target, *others = self._models.values()
-        self._network.ledger.load_state(state.get("sent_groups"))
+        self._has_updated = False
         self.has_discarded_state = not target.load_state(state)
         for model in others:
             model.load_state(select_member(state, model.quantity))
@@ -200,7 +216,7 @@ class SiteModel:
         reusable_blocks = previous._network.blocks if previous else []
         partition = partition or (manifest.sites[site_id].detectors,)
         layout = SiteLayout(manifest, site_id, partition, self._edges)
-        site = SplitNetwork(layout, manifest.parameters.target, config, reusable_blocks)
+        site = SplitNetwork(layout, manifest.parameters, config, reusable_blocks)
         self._network: SplitNetwork = site
         cycle_count = get_cycle_count(manifest.parameters)
         self._schedule = schedule = BlockSchedule(

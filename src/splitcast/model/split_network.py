@@ -1,21 +1,22 @@
 """The network as one site runs it: its layout, the pretrained weights and the disclosure rules."""
 
 from collections.abc import Mapping, Sequence
+from itertools import chain
 
 import numpy as np
 
 from splitcast.model.block_network import BlockNetwork, list_quantities
 from splitcast.model.config import ModelConfig
-from splitcast.model.disclosure import DisclosureRules
 from splitcast.model.edge_layout import SLOT_COUNT
-from splitcast.model.encoder_inputs import ChunkInputs, gather_chunk_inputs
-from splitcast.model.group_ledger import GroupLedger
+from splitcast.model.encoder_inputs import ChunkGatherer, ChunkInputs
 from splitcast.model.network import CHANNEL_COUNT, CHANNEL_LIMIT, LIVE_CHANNEL_COUNT
 from splitcast.model.parameters import load_pretrained_weights, select_member
-from splitcast.model.site_layout import CHUNK_GROUP_COUNT, SiteLayout
+from splitcast.model.pool_ledger import PoolLedger
+from splitcast.model.site_layout import SiteLayout
 from splitcast.protocol.messages import EMBEDDING_SIZE
 from splitcast.schema.arrays import Booleans, Floats, Integers
 from splitcast.schema.quantities import Quantity
+from splitcast.schema.region_parameters import RegionParameters
 
 MAX_VALID_CHANNEL = 1.02 * CHANNEL_LIMIT  # allows for quantization
 _LEVEL_OFFSET = np.float32(0.08)  # in levels, so that only a withheld channel is zero
@@ -28,12 +29,12 @@ class SplitNetwork:
     def __init__(
         self,
         layout: SiteLayout,
-        target: Quantity,
+        parameters: RegionParameters,
         config: ModelConfig,
         reusable_blocks: Sequence[BlockNetwork] = (),
     ) -> None:
         """`reusable_blocks` must have the pretrained weights of `config`."""
-        self.quantities = list_quantities(target)
+        self.quantities = list_quantities(parameters.target)
         self.layout = layout
         self.pretrained = load_pretrained_weights(config.weights)
         self.frozen_weights = select_member(self.pretrained, "frozen")
@@ -45,21 +46,24 @@ class SplitNetwork:
             else BlockNetwork(item, trunk_weights)
             for item in layout.blocks
         ]
-        self.gradient_rules = DisclosureRules(np.zeros((0, 0), np.float32), config)
-        self._chunk_rules = [DisclosureRules(chunk.membership, config) for chunk in layout.chunks]
-        own_ids = {name for block in layout.blocks for name in block.detector_ids}
-        self.ledger = GroupLedger([x for chunk in layout.chunks for x in chunk.groups], own_ids)
-        self._low_count = config.low_count
+        chunk_ids = [[*chain(*chunk.groups)] for chunk in layout.chunks]
+        self.ledger = PoolLedger(chunk_ids, self.quantities, parameters.history_days)
+        self._gatherers = [
+            ChunkGatherer(layout, index, self.ledger, config) for index in range(len(chunk_ids))
+        ]
         self._level_step = CHANNEL_LIMIT / config.level_count
 
     def gather_chunk(
-        self, index: int, blocks: Mapping[int, Floats], origins: Integers, live_origin: int
+        self,
+        index: int,
+        quantity: Quantity,
+        blocks: Mapping[int, Floats],
+        origins: Integers,
+        live_origin: int,
     ) -> ChunkInputs:
-        """`blocks` is that of `gather_chunk_inputs`, with one row for each of `origins`."""
-        chunk, rules = self.layout.chunks[index], self._chunk_rules[index]
-        groups = slice(index * CHUNK_GROUP_COUNT, (index + 1) * CHUNK_GROUP_COUNT)
-        is_withheld = self.ledger.find_withheld_groups(origins, live_origin)[:, groups]
-        return gather_chunk_inputs(chunk, rules, blocks, is_withheld, self._low_count)
+        """The last three arguments are those of `ChunkGatherer.gather_inputs`."""
+        quantity_index = self.quantities.index(quantity)
+        return self._gatherers[index].gather_inputs(blocks, quantity_index, origins, live_origin)
 
     def select_slots(self, chunks: Sequence[Floats], zeros: Floats) -> Floats:
         """[B, C, group] per chunk, and [B, C, 1] for unused slots -> [B, C, S] of all neighbors"""

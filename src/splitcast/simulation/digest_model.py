@@ -18,11 +18,12 @@ from splitcast.model.site_model import EncodedBatch, ReturnedGradient, SiteModel
 from splitcast.protocol.messages import BATCH_SIZE, EMBEDDING_SIZE, SLOT_COUNT
 from splitcast.region.blocks import Partition
 from splitcast.region.manifest import Manifest, SiteEntry
-from splitcast.schema.arrays import Booleans, Floats
+from splitcast.schema.arrays import Booleans, Floats, Integers
 from splitcast.schema.quantities import HORIZONS_MIN
 from splitcast.simulation.observed_model import ObservedModel
 
 SERVING_INTERVAL = 6  # mean updates between two changes of the live embeddings
+_NO_POOLS: dict[str, Integers] = {}
 _VALUE_TABLE = np.random.default_rng(0).standard_normal(1 << 17, np.float32)
 
 
@@ -108,8 +109,11 @@ class DigestModel(SiteModel):
     def observe_prediction(self, prediction: Prediction) -> None:
         """It has no members to weigh."""
 
-    def withhold_groups(self, last_origin: int) -> None:
-        """It has no groups."""
+    def withhold_unrecorded_pools(self, last_origin: int) -> None:
+        """It has no pools."""
+
+    def get_pool_state(self) -> dict[str, Integers]:
+        return _NO_POOLS
 
     def create_forecaster(self) -> Forecaster:
         """Its live embeddings change every few updates, so that the others are renewals."""
@@ -119,6 +123,9 @@ class DigestModel(SiteModel):
         return {"digest": np.array([self._digest, self._serving_digest], np.uint64)}
 
     def load_state(self, state: dict[str, Floats]) -> None:
+        self.load_weights(state)
+
+    def load_weights(self, state: dict[str, Floats]) -> None:
         self._digest, self._serving_digest = state["digest"].tolist()
 
 

@@ -16,6 +16,7 @@ from splitcast.history.history import History
 from splitcast.history.site_history import SiteHistory
 from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import Forecaster, LiveEncoding, Prediction
+from splitcast.model.pool_ledger import POOL_STATE_NAME
 from splitcast.model.site_model import EncodedBatch, ReturnedGradient, SiteModel, TrainResult
 from splitcast.protocol.batch_schedule import get_batch_origins
 from splitcast.region.blocks import Partition
@@ -46,9 +47,11 @@ class TrainingInputs(NamedTuple):
 
 
 def compute_state_digest(state: dict[str, NDArray[Any]]) -> int:
+    """Omit the pool ledger, which a forecast or a batch may extend between two steps."""
     digest = xxhash.xxh3_64()
     for name in sorted(state):
-        digest.update(state[name].tobytes())
+        if not name.startswith(POOL_STATE_NAME):
+            digest.update(state[name].tobytes())
     return digest.intdigest()
 
 

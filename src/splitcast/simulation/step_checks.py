@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from splitcast.engine.checkpoint import Checkpoint, PendingStep, unpack_arrays
+from splitcast.engine.checkpoint import Checkpoint, PendingStep, pack_arrays, unpack_arrays
 from splitcast.protocol.batch_schedule import CYCLE_LENGTH, SET_LENGTH, get_batch_number
 from splitcast.protocol.messages import SLOT_COUNT, SLOT_SIZE, Frame, Message, MessageKind
 from splitcast.protocol.quantization import dequantize_message
@@ -115,6 +115,9 @@ class StepChecker:
         digest = compute_state_digest(model.get_state())
         is_saved = digest == _digest_checkpoint(steps[-1].checkpoint)
         self.require(is_saved, "P1", "saves other weights")
+        pools = pack_arrays(model.get_pool_state()).items()
+        has_pools = pools <= steps[-1].checkpoint.model_state.items()
+        self.require(has_pools, "P1", "sends pools that it has not saved")
         for record in model.new_batches:
             self._batch_origins[_get_number(record.step)].add(tuple(record.origins))
         model.new_batches.clear()

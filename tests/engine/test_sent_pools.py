@@ -1,0 +1,75 @@
+"""A site whose saved state may lack sent pools forms no new ones for earlier times."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from splitcast.engine.checkpoint import Provenance, SavedState
+from splitcast.engine.engine import Engine
+from splitcast.model.config import ModelConfig
+from splitcast.model.split_network import arrange_slots
+from tests.support.engine import FIRST, INCARNATION, START_WALL, EngineDriver
+
+
+def start_site(saved_state, is_answered=True, group_size=3):
+    """Return a driver that has saved its first step."""
+    driver = EngineDriver(model=ModelConfig(low_count=0, group_size=group_size))
+    driver.add_readings(START_WALL - 2 * 86400, START_WALL - 86400)
+    arguments = driver.history, driver.engine.options, saved_state, INCARNATION, driver.now
+    driver.engine = Engine(driver.manifest, "s000", *arguments)
+    driver.exchange = driver.engine.exchange
+    if is_answered:
+        driver.deliver_frame(FIRST)
+    while not driver.engine.recovery.has_saved_step:
+        driver.run_steps()
+    return driver
+
+
+def count_past_slots(driver):
+    batches = (driver.engine.model.encode_batch(driver.history, x, START_WALL) for x in range(8))
+    return sum(arrange_slots(x.embeddings, np.True_, 0).any(axis=2).sum() for x in batches)
+
+
+def count_next_live_slots(driver):
+    origin = START_WALL + driver.manifest.parameters.interval_s
+    driver.add_readings(START_WALL - 600, origin)
+    encoding = driver.engine.model.create_forecaster().encode_live(driver.history, origin)
+    return arrange_slots(encoding.embeddings, np.True_, 0).any(axis=2).sum()
+
+
+def create_state_without_pools(cause):
+    checkpoint = start_site(SavedState()).engine.checkpoint
+    arrays = checkpoint.model_state
+    weights = {name: array for name, array in arrays.items() if not name.startswith("pools")}
+    backup = replace(checkpoint, model_state=weights | {"pools": arrays["pools"]})
+    return {
+        "lost": SavedState(Provenance.LOST),
+        "lost and forced": SavedState(Provenance.SAVED),
+        "restored": SavedState(Provenance.RESTORED, backup),
+        "restored and forced": SavedState(
+            Provenance.SAVED, replace(backup, has_uncounted_removal=True)
+        ),
+        "upgraded": SavedState(Provenance.SAVED, replace(checkpoint, model_state=weights)),
+    }[cause]
+
+
+@pytest.mark.parametrize("group_size", [3, 4])
+@pytest.mark.parametrize(
+    "cause", ["lost", "lost and forced", "restored", "restored and forced", "upgraded"]
+)
+def test_site_withholds_the_past_whose_pools_it_does_not_know(cause, group_size):
+    driver = start_site(create_state_without_pools(cause), "forced" not in cause, group_size)
+    restarted = start_site(SavedState(Provenance.SAVED, driver.engine.checkpoint))
+    for site in (driver, restarted):
+        assert count_past_slots(site) == 0
+        assert count_next_live_slots(site) > 0
+
+
+@pytest.mark.parametrize("provenance", [Provenance.SAVED, Provenance.RESTORED])
+def test_saved_or_restored_site_sends_the_past_whose_pools_it_has_recorded(provenance):
+    driver = start_site(SavedState())
+    expected_count = count_past_slots(driver)
+    driver.run_steps()
+    assert expected_count > 0
+    restarted = start_site(SavedState(provenance, driver.engine.checkpoint))
+    assert count_past_slots(restarted) == expected_count
