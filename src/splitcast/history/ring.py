@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from splitcast.schema.arrays import Floats, Integers
+from splitcast.schema.arrays import Floats, Integers, mask_values
 
 NO_ROW = np.iinfo(np.int64).max  # later than every row
 MISSING_CODE = np.iinfo(np.uint16).max
@@ -138,5 +138,4 @@ def gather_columns(rings: Sequence[Ring], rows: Integers, columns: Sequence[Inte
 def _decode_values(codes: NDArray[np.uint16], denominator: int) -> Floats:
     values = codes.astype(np.float32)
     values /= denominator
-    np.copyto(values, np.nan, where=codes == MISSING_CODE)
-    return values
+    return mask_values(values, codes == MISSING_CODE)

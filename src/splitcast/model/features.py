@@ -144,8 +144,9 @@ def build_inputs(window: Window, levels: Levels, block_count: int) -> Inputs:
     lags, weekdays = window.lags.astype(np.float32), window.weekdays.astype(np.float32)
     covariates = {str(x): y for x, y in enumerate(window.covariates) if y is not None}
     means, highs = (pad_columns(item, 1) for item in levels)
-    rows = [
-        function.run(
+    width, results = window.today.shape[-1], list[Floats]()
+    for row in range(len(waves)):
+        outputs = function.run(
             means,
             highs,
             lags,
@@ -154,12 +155,15 @@ def build_inputs(window: Window, levels: Levels, block_count: int) -> Inputs:
             waves[row, None],
             **{name: pad_columns(item[row, None], 1) for name, item in covariates.items()},
         )
-        for row in range(len(waves))
-    ]
-    if (width := window.today.shape[-1]) < len(means):
-        rows = [[item[..., :width] for item in row] for row in rows]
-    is_complete = len(rows) == 1 and width == len(means)
-    inputs = Inputs(*(rows[0] if is_complete else map(np.concatenate, zip(*rows, strict=True))))
+        if (len(waves), width) == (1, len(means)):
+            results = outputs
+            continue
+        results = results or [
+            np.empty((len(waves), *x.shape[1:-1], width), x.dtype) for x in outputs
+        ]
+        for result, output in zip(results, outputs, strict=True):
+            result[row] = output[0, ..., :width]
+    inputs = Inputs(*results)
     # A holiday or a storm shows more clearly in the distances of a whole block.
     by_block = inputs.day_features.reshape(*inputs.day_features.shape[:3], block_count, -1)
     by_block[:, 12:] = np.add.reduce(by_block[:, 3:5], -1, keepdims=True) / by_block.shape[-1]

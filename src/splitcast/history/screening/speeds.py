@@ -8,7 +8,14 @@ from numpy.lib.stride_tricks import sliding_window_view
 from splitcast.history.congestion import CONGESTED_RATIO
 from splitcast.history.ring import Ring
 from splitcast.history.screening.causes import Cause, Causes
-from splitcast.schema.arrays import Booleans, Floats, Integers, compute_quantiles, sum_runs
+from splitcast.schema.arrays import (
+    Booleans,
+    Floats,
+    Integers,
+    accumulate_rows,
+    compute_quantiles,
+    sum_runs,
+)
 from splitcast.schema.quantities import Quantity
 from splitcast.schema.time_grid import DAY_S, HOUR_S
 
@@ -79,17 +86,18 @@ def find_speed_faults(
     is_repeat = values[1:] == values[:-1]
     is_repeat &= np.abs(values[1:] - free_speeds) > MAX_CONSTANT_DEVIATION * free_speeds
     if is_repeat[run_rows - 1 :].any():
-        is_change = np.abs(np.diff(targets.read_rows(span), axis=0)) > 0
-        changes = np.cumsum(np.vstack([np.zeros_like(is_change[:1]), is_change]), axis=0)
+        changes = np.zeros(values.shape, np.int32)
+        changes[1:] = np.abs(np.diff(targets.read_rows(span), axis=0)) > 0
+        changes = accumulate_rows(np.add, changes)
         lengths = sum_runs(is_repeat.astype(np.int32), ~is_repeat, np.zeros(1, np.int32))
         is_varying = 2 * (changes[run_rows:] - changes[:-run_rows]) > run_rows
         is_stuck = (lengths[run_rows - 1 :] >= run_rows) & is_varying
         is_slow = values[run_rows:] < (1 - MAX_CONSTANT_DEVIATION) * free_speeds
-        has_slow_neighbor = np.pad(is_slow, ((0, 0), (0, 1)))[:, nearby].sum(axis=2) > 0
+        padded = np.pad(is_slow, ((0, 0), (0, 1)))
         for column in np.flatnonzero((is_stuck & is_slow).any(axis=0)).tolist():
             reported, free_speed = values[run_rows:, column], free_speeds.item(0, column)
             ages_s = _measure_run_ages(speeds, rows, column, interval_s)
-            is_queue = has_slow_neighbor[:, column] & (ages_s < MAX_SHARED_QUEUE_S)
+            is_queue = padded[:, nearby[column]].any(axis=1) & (ages_s < MAX_SHARED_QUEUE_S)
             is_queue |= _find_gradual_runs(speeds, rows, column, free_speed, interval_s)
             if "flow" in readings and "occupancy" in readings:
                 is_queue |= _find_explained_runs(readings, rows, column, run_rows, interval_s)

@@ -11,7 +11,7 @@ from splitcast.history.screening.reliability.features import Bins, describe_bins
 from splitcast.history.screening.reliability.groups import GROUP_LENGTH
 from splitcast.history.screening.reliability.judge import begin_day, judge_bins
 from splitcast.history.screening.reliability.profile import Profile
-from splitcast.schema.arrays import Integers, average_present
+from splitcast.schema.arrays import Integers, average_present, mask_values
 from splitcast.schema.quantities import Quantity
 from splitcast.schema.time_grid import DAY_S, HOUR_S, TimeGrid
 
@@ -56,12 +56,12 @@ class ReliabilityChecker:
         )
         causes = cause_ring.read_rows(rows)
         quantities: list[Quantity] = [self._target, "flow" if is_speed else "speed", "occupancy"]
-        values = np.full((len(quantities), *causes.shape), np.nan, np.float32)
-        is_accepted = (causes == np.uint8(Cause.NONE)) | (causes == np.uint8(Cause.IMPROBABLE))
-        for part, quantity in zip(values, quantities, strict=True):
-            if quantity in self._readings:
-                np.copyto(part, self._readings[quantity].read_rows(rows), where=is_accepted)
-        by_bin = values.reshape(len(quantities), len(numbers), grid.rows_per_bin, -1)
-        means = average_present(by_bin.transpose(2, 1, 0, 3))
+        means = np.full((len(numbers), len(quantities), causes.shape[1]), np.nan, np.float32)
+        is_masked = (causes != np.uint8(Cause.NONE)) & (causes != np.uint8(Cause.IMPROBABLE))
+        for index, quantity in enumerate(quantities):
+            if ring := self._readings.get(quantity):
+                values = mask_values(ring.read_rows(rows).astype(np.float32, copy=False), is_masked)
+                by_bin = values.reshape(len(numbers), grid.rows_per_bin, -1)
+                means[:, index] = average_present(by_bin.swapaxes(0, 1))
         fractional_hours = (numbers + 0.5) * grid.bin_s % DAY_S / HOUR_S
         return Bins(means, fractional_hours, grid.bin_s, grid.rows_per_bin, is_speed)

@@ -70,8 +70,9 @@ def judge_bins(
     onset_times = np.maximum.accumulate(is_onset * start_times[:, None])
     np.maximum(onset_times, doubts.start_times, out=onset_times)
     is_recent = start_times[:, None] - onset_times < MAX_MASKED_S
-    is_masked = is_suspect & is_recent & (mask_logits > compute_mask_limits(doubts))
-    is_masked &= ~description.is_recurring
+    is_masked = is_suspect & is_recent & ~description.is_recurring
+    if np.count_nonzero(is_masked):
+        is_masked &= mask_logits > compute_mask_limits(doubts)
     judged_s, doubted_s = doubts.judged_s.copy(), doubts.doubted_s.copy()
     judged_s[TODAY] += is_judged.sum(axis=0) * bin_s
     doubted_s[TODAY] += (is_doubted & is_recent).sum(axis=0) * bin_s
