@@ -5,9 +5,17 @@ import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
 from splitcast.history.history import History
+from splitcast.model.config import ModelConfig
 from splitcast.model.samples import SampleReader
 from splitcast.model.window import TRAINING_LAGS, read_window
-from tests.model.support import DAY_S, NOON, add_flows, create_manifest, generate_flows
+from tests.model.support import (
+    DAY_S,
+    NOON,
+    LockstepRegion,
+    add_flows,
+    create_manifest,
+    generate_flows,
+)
 
 MANIFEST = create_manifest({"a": 3}, history_days=21, time_zone="Europe/Berlin")
 
@@ -18,17 +26,54 @@ def create_reader(flows, end=NOON):
     return SampleReader(history)
 
 
+def read_inputs(reader, origin, hidden_s=0, hides_dead=False):
+    arrays = np.array([hidden_s]), np.array([hides_dead])
+    return reader.read_training_inputs(np.array([origin]), "flow", *arrays)
+
+
 @pytest.mark.parametrize("hidden_s", [0, 600, 6 * 3600])
 def test_inputs_equal_those_of_a_site_that_never_had_the_hidden_and_later_readings(hidden_s):
     flows = generate_flows(3, 9)
     complete = create_reader(flows, NOON + DAY_S)
     interrupted = create_reader(flows[: -(DAY_S + hidden_s) // 300], NOON - hidden_s)
     interrupted.get_levels = complete.get_levels
-    actual = complete.read_training_inputs(np.array([NOON]), "flow", np.array([hidden_s]))
-    expected = interrupted.read_training_inputs(np.array([NOON]), "flow", np.array([0]))
+    actual, _ = read_inputs(complete, NOON, hidden_s)
+    expected, _ = read_inputs(interrupted, NOON)
     assert actual.has_label.all() and not expected.has_label.any()
     for name in {field.name for field in fields(actual)} - {"targets", "has_label", "is_congested"}:
         assert_allclose(getattr(actual, name), getattr(expected, name), atol=1e-4, err_msg=name)
+
+
+def test_only_the_online_member_lacks_a_dead_detector_in_rows_before_its_failure():
+    flows, origin = generate_flows(3, 9), NOON - 2 * DAY_S
+    flows[-12:, 1] = flows[-4:, 2] = np.nan  # the last detector is only late
+    reader = create_reader(flows)
+    expected, unchanged = read_inputs(reader, origin)
+    sent, trained = read_inputs(reader, origin, hides_dead=True)
+    assert unchanged is expected
+    for field in fields(sent):
+        assert_array_equal(getattr(sent, field.name), getattr(expected, field.name), field.name)
+    assert trained.has_reading[0].any(axis=0).tolist() == [True, False, True]
+    assert_array_equal(trained.features[..., ::2], expected.features[..., ::2])
+    assert trained.has_label.all()
+    labels, expected_labels = (x.profile + x.unit * x.targets for x in (trained, expected))
+    assert_allclose(labels, expected_labels, rtol=1e-4)
+
+
+def test_hiding_dead_detectors_changes_the_training_but_no_sent_embedding():
+    batches = []
+    for fraction in (0, 1):
+        region = LockstepRegion({"a": 9, "b": 9}, ModelConfig(dead_fraction=fraction))
+        flows = generate_flows(9)
+        flows[-12:, 4] = np.nan
+        add_flows(region.clear_history("a"), NOON, flows)
+        batches.append([region.encode_batch("a", step) for step in range(8)])
+    embeddings = np.array([[batch.embeddings for batch in item] for item in batches])
+    assert embeddings.any()
+    assert_array_equal(*embeddings)
+    units = np.array([[batch.samples.blocks[0].units for batch in item] for item in batches])
+    is_changed = (units[0] != units[1]).reshape(-1, 9).any(axis=0)
+    assert np.flatnonzero(is_changed).tolist() == [4]
 
 
 def test_earlier_days_have_the_same_local_time_across_a_clock_change():
@@ -48,9 +93,7 @@ def test_columns_before_a_clock_change_have_the_same_local_time_on_earlier_days(
 def test_labels_that_copy_the_previous_week_are_not_trained_on():
     flows = generate_flows(3, 9)
     flows[-20:, 0] = flows[-20 - 7 * 288 : -7 * 288, 0]
-    inputs = create_reader(flows).read_training_inputs(
-        np.array([NOON - 3600]), "flow", np.array([0])
-    )
+    inputs, _ = read_inputs(create_reader(flows), NOON - 3600)
     assert inputs.has_label[0].tolist() == [[False, True, True]] * 3
 
 

@@ -223,7 +223,7 @@ class BatchCache:
         # Some rows simulate a late or stopped feed, which the neighbors see as they would live.
         rows = [batch.number * BATCH_SIZE + row for batch in batches for row in range(BATCH_SIZE)]
         digests = b"".join(xxhash.xxh3_64_digest(b"%d" % row, self._seed) for row in rows)
-        fault, length, link, _ = np.frombuffer(digests, "<u2").reshape(-1, 4).T / 2**16
+        fault, length, link, dead = np.frombuffer(digests, "<u2").reshape(-1, 4).T / 2**16
         shortest_s, longest_s = OUTAGE_RANGE_S
         hidden_s = np.where(
             fault < config.outage_fraction,
@@ -231,9 +231,10 @@ class BatchCache:
             (fault > 1 - config.late_fraction) * (1 + (length > 0.5)) * reader.grid.bin_s,
         )
         origins = np.concatenate([batch.origins for batch in batches])
-        inputs = reader.read_training_inputs(origins, quantity, hidden_s)
+        hides_dead = (dead < config.dead_fraction) & (fault >= config.outage_fraction)
+        sent, inputs = reader.read_training_inputs(origins, quantity, hidden_s, hides_dead)
 
-        encoder_inputs = pack_encoder_inputs(inputs, mean_counts)
+        encoder_inputs = pack_encoder_inputs(sent, mean_counts)
         targets, units = (
             split_blocks(item, 1)[:, None]
             for item in (inputs.targets, inputs.has_label * inputs.unit)
@@ -246,7 +247,7 @@ class BatchCache:
         ]
         is_source = select_gradient_sources(inputs, mean_counts, config)
         sources = split_blocks(is_source[:, None], 1)
-        receivers, own = get_detector_signals(inputs, means)
+        receivers, own = get_detector_signals(sent, means)
         label_counts = inputs.has_label.reshape(len(batches), -1).sum(axis=1).tolist()
         uses_neighbors = (link >= config.local_fraction)[None, :, None]
         loss_scale = np.array(1 / (RELATIVE_UNIT * float(means.sum()) * BATCH_SIZE * 3), np.float32)

@@ -39,6 +39,7 @@ class ModelConfig:
     local_fraction: float = 0.2  # every neighbor is masked
     late_fraction: float = 0.07  # the newest own readings are hidden
     outage_fraction: float = 0.2  # hours of own readings are hidden
+    dead_fraction: float = 0.75  # of the other rows: so are the detectors that are dead now
 
     returned_gradient_limit: float = 0.1  # L2 norm per neighbor and batch
 
@@ -53,6 +54,7 @@ class ModelConfig:
 _RANGES: dict[str, tuple[float, float]] = {
     **dict.fromkeys(("group_size", "gradient_group_size", "low_count_group_size"), (1, 10_000)),
     **dict.fromkeys(("local_fraction", "late_fraction", "outage_fraction"), (0, 1)),
+    "dead_fraction": (0, 1),
     **dict.fromkeys(("detector_rate_factor", "encoder_rate_factor", "weight_decay"), (0, 1000)),
     **dict.fromkeys(("low_count", "updates_per_data_day", "max_feed_factor"), (0, 1e6)),
     **dict.fromkeys(("full_budget_days", "annealing_updates"), (1, 1e6)),

@@ -1,6 +1,6 @@
 """Reads a block's history as network inputs."""
 
-from dataclasses import replace
+from dataclasses import fields, replace
 
 import numpy as np
 
@@ -10,8 +10,10 @@ from splitcast.model.features import Inputs, build_inputs, mark_readings
 from splitcast.model.levels import summarize_samples, summarize_window
 from splitcast.model.window import (
     COVARIATE_LAGS,
+    NEAR_COUNT,
     TRAINING_LAGS,
     Levels,
+    hide_detectors,
     read_window,
 )
 from splitcast.schema.arrays import Booleans, Floats, Integers, average_present
@@ -90,12 +92,32 @@ class SampleReader:
         return replace(inputs, has_reading=mark_readings(window.today))
 
     def read_training_inputs(
-        self, origins: Integers, quantity: Quantity, hidden_s: Integers
-    ) -> Inputs:
+        self, origins: Integers, quantity: Quantity, hidden_s: Integers, hides_dead: Booleans
+    ) -> tuple[Inputs, Inputs]:
+        """Return the rows' inputs twice: for the neighbors, and for the online member.
+
+        In the rows of hides_dead [B], the member lacks the last day of each detector that is dead
+        now. It keeps their labels, and so learns to forecast them from the others.
+        """
         window = read_window(self, quantity, origins, self._training_lags, hidden_s)
         is_unlearned = self.history.find_unlearned_bins(origins[:, None] + self.grid.label_ends_s)
         window.labels[is_unlearned] = np.nan
-        return build_inputs(window, self.get_levels(quantity), 1)
+        inputs = build_inputs(window, self.get_levels(quantity), 1)
+        is_dead = self._find_dead_detectors(quantity)
+        rows = np.flatnonzero(hides_dead & (inputs.has_label[:, 0] & is_dead).any(axis=1))
+        if not len(rows):
+            return inputs, inputs
+        hidden = build_inputs(hide_detectors(window, rows, is_dead), self.get_levels(quantity), 1)
+        arrays = {field.name: getattr(inputs, field.name).copy() for field in fields(inputs)}
+        for name, array in arrays.items():
+            array[rows] = getattr(hidden, name)
+        return inputs, Inputs(**arrays)
+
+    def _find_dead_detectors(self, quantity: Quantity) -> Booleans:
+        """Return [D]: it has no reading in the block's newest NEAR_COUNT bins."""
+        end_time = (self.latest_timestamp or 0) + self.grid.interval_s
+        means = self.read_means(end_time - self.grid.bin_s * np.arange(NEAR_COUNT), quantity)
+        return np.asarray(np.isnan(means).all(axis=0))
 
     def _compute_levels(self, quantity: Quantity) -> Levels:
         summary = summarize_window(self.history, quantity)

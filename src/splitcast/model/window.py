@@ -4,7 +4,7 @@ A column is a mean at a fixed offset from the origin: the newest bins, then some
 the bins around each horizon. Everything in a window precedes its origin, except the labels.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -118,6 +118,23 @@ def read_window(
         lags=lags,
         weekdays=grid.get_weekdays(dates.ravel()).reshape(dates.shape),
         day_fractions=(local_times[:, 0] % DAY_S / DAY_S).astype(np.float32),
+    )
+
+
+def hide_detectors(window: Window, rows: Integers, is_hidden: Booleans) -> Window:
+    """Return a copy of `rows` without today's readings of the detectors of is_hidden [D]."""
+    covariates = [None if item is None else item[rows] for item in window.covariates]
+    for values in covariates:
+        if values is not None:
+            values[:, :, 0, is_hidden] = np.nan
+    return replace(
+        window,
+        today=np.where(is_hidden, np.float32("nan"), window.today[rows]),
+        labels=window.labels[rows],
+        days=window.days[rows],
+        covariates=covariates,
+        weekdays=window.weekdays[rows],
+        day_fractions=window.day_fractions[rows],
     )
 
 
