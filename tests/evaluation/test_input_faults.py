@@ -77,6 +77,7 @@ def test_command_reports_the_dead_slice(tmp_path):
     assert report["settings"]["case"] == "faulty"
     assert all(min(slices["dead"]) > 0 for slices in report["variants"].values())
     assert "dead" in report["gains"]["joint_vs_local"]
+    assert all(min(slices["dead"]) > 0 for slices in report["coverage"].values())
 
 
 @pytest.mark.parametrize("variant", ["trees", "shared_trees"])

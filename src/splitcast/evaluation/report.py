@@ -119,6 +119,7 @@ def _compute_means(scores: Scores, keys: dict[str, str]) -> dict[str, dict[str, 
         variant: {
             name: scores.sum_sites(variant, key).compute_mae().tolist()
             for name, key in keys.items()
+            if scores.has_key(variant, key)
         }
         for variant in scores.totals
         if scores.has_key(variant, keys["all"])

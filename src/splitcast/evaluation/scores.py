@@ -32,7 +32,7 @@ MEAN_VARIANT = "local_mean"  # scored whenever both of MEAN_MEMBERS are
 MEAN_MEMBERS = ("local", "trees")
 ONSET_KEY = "onset"
 SPEED_KEYS = {name: f"speed_{name}" for name in ("all", "feed_outage", *CONGESTION_SLICES)}
-COVERAGE_KEYS = {name: f"coverage_{name}" for name in (*HIDDEN_S, "congested")}
+COVERAGE_KEYS = {name: f"coverage_{name}" for name in (*HIDDEN_S, "congested", DEAD_SLICE)}
 INTERVAL_SCORE_KEYS = {name: f"interval_score_{name}" for name in COVERAGE_KEYS}
 
 
@@ -163,6 +163,7 @@ class SiteLabels:
                 self._block_rows,
             )
             for name, key in keys.items()
+            if name != DEAD_SLICE or name in self.masks
         }
 
 

@@ -10,7 +10,7 @@ from rich.table import Table
 from rich.text import Text
 
 from splitcast.evaluation.metrics import Gain
-from splitcast.evaluation.scores import COVERAGE_KEYS, DEAD_SLICE, GENERAL_SLICES, SPEED_KEYS
+from splitcast.evaluation.scores import DEAD_SLICE, GENERAL_SLICES, SPEED_KEYS
 from splitcast.schema.quantities import HORIZONS_MIN
 
 GAIN_SLICES = GENERAL_SLICES[:5]  # as many as fit 80 columns
@@ -55,7 +55,7 @@ def build_tables(report: dict[str, Any]) -> Iterator[Table]:
     if report["coverage"]:
         yield create_table(
             "Labels inside the 80% interval, in percent per horizon",
-            ["variant", *COVERAGE_KEYS],
+            ["variant", *next(iter(report["coverage"].values()))],
             [
                 [variant, *(_format_percents(item) for item in shares.values())]
                 for variant, shares in report["coverage"].items()
