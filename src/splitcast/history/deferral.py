@@ -18,6 +18,7 @@ from splitcast.schema.time_grid import HOUR_S
 
 # From the newest screened row. Screening resumes from a recent checkpoint for any row in between.
 DEFERRABLE_ROW_OFFSETS = range(-15, 9)
+MAX_LIMIT_AGE = 1  # in rows
 MIN_SAMPLE_ROW_COUNT, MIN_SAMPLE_COUNT = 12, 6  # from which a detector's limits are computed
 # Beyond the extremes of the samples' square roots: a share of their range, and one of the highest.
 RANGE_MARGIN, LEVEL_MARGIN = 0.5, 0.05
@@ -57,6 +58,14 @@ class DeferredReadings:
         np.copyto(usable[span], written, where=is_changed)
         change_counts = self.change_counts + is_changed.any(axis=(0, 1))
         return replace(self, stored=stored, usable=usable, change_counts=change_counts)
+
+    def restart_deferral(
+        self, readings: ScreenedReadings, version: int
+    ) -> "DeferredReadings | None":
+        """Return the state after a confirming screening, if the limits are still recent."""
+        if readings.targets.latest_row > self.screened_row + MAX_LIMIT_AGE:
+            return None
+        return replace(self, version=version, change_counts=np.zeros_like(self.change_counts))
 
     def is_confirmed(self, readings: ScreenedReadings) -> bool:
         """Return whether the screened `readings` have the usable values that were expected."""

@@ -64,6 +64,7 @@ class History:
         self.saving_method: WeakMethod[Callable[[History], None]] | None = None
         # Results from means older than PAST_AGE_S. It is replaced when any of those changes.
         self.past_results: dict[object, Any] = {}
+        self._next_deferred: DeferredReadings | None = None  # for the next deferred write
         self._has_input = False
         self._columns = {detector_id: index for index, detector_id in enumerate(detector_ids)}
         self.aliases = aliases or {}
@@ -113,7 +114,10 @@ class History:
         try:
             if deferred := self.deferred:
                 self._publish_changes()
-            return deferred if deferred and deferred.is_confirmed(self._readings) else None
+            if not (deferred and deferred.is_confirmed(self._readings)):
+                return None
+            self._next_deferred = deferred.restart_deferral(self._readings, self.version)
+            return deferred
         finally:
             self._write_lock.release()
 
@@ -452,13 +456,14 @@ class History:
             if self._readings.has_past_change:
                 self._readings.has_past_change, self.past_results = False, {}
             self.version += 1
-            self.deferred = None
+            self.deferred = self._next_deferred = None
             self._health = None  # which would keep replaced readings in memory
 
     def _defer_readings(self, block: ReadingBlock) -> bool:
         """Write block, and screen it only if that cannot wait. Return whether it is written."""
         rows, values = self._align_block(block)
-        deferred = self.deferred or start_deferral(self._readings, self.version)
+        deferred = self.deferred or self._next_deferred
+        deferred = deferred or start_deferral(self._readings, self.version)
         if not (len(rows) and deferred and deferred.can_defer_rows(rows)):
             return False
         if (writes := self._concurrent_writes) is not None:

@@ -17,7 +17,7 @@ import threading
 import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing, suppress
 from dataclasses import dataclass, field, replace
 from itertools import takewhile
@@ -58,6 +58,7 @@ MIN_SCATTERED_BLOCK_COUNT = 5  # fewer are screened and forecast within a tenth 
 # of the maintenance screens a share of the blocks.
 MAX_DEFERRAL_S, OVERDUE_BLOCK_SHARE = 65.0, 0.25
 RECENT_TIMEOUT_S = 0.25  # for a block that is being copied or saved
+QUEUE_TIMEOUT_S = 1.0  # for the thread that is adding earlier posts
 MAX_PENDING_VALUE_COUNT = 32_000_000  # of old readings; the blocks with more are built again
 MIN_PARALLEL_READING_COUNT = 20_000_000  # fewer take a few seconds in one process
 MAX_STARTING_CHUNK_COUNT = 200  # that a large site compares with a block's file before it serves
@@ -122,6 +123,7 @@ class HistoryLoader:
             self._find_future_timestamp()
         self._recent_version = self._loaded_version  # load_recent_writes skips those up to it
         self._build_steps: Iterator[None] = iter(())  # what load_first_blocks has left
+        self._first_candidates: Future[list[_Candidate]] | None = None
         self._applied_version = 0  # the last one that load_recent_writes has added completely
         for block in history.blocks:
             if not (state := previous and previous._states.get(block)):
@@ -137,7 +139,7 @@ class HistoryLoader:
         Return whether the history now has the last write of this process. A block is screened once
         for all waiting writes, so the cost per post falls when the posts queue.
         """
-        if not self._locks.recent.acquire(timeout=RECENT_TIMEOUT_S):
+        if not self._locks.recent.acquire(timeout=QUEUE_TIMEOUT_S):
             return False
         is_locked = self._locks.changes.acquire(blocking=False)
         try:
@@ -189,11 +191,19 @@ class HistoryLoader:
             self._loaded_version, self._loaded_end = version, end
             self._find_future_timestamp()
 
+    def start_reading_files(self) -> None:
+        """Verify a large site's files in the background, until `load_first_blocks` needs them."""
+        if len(blocks := self._list_unloaded_blocks()) > LOADING_THREAD_COUNT:
+            executor = ThreadPoolExecutor(1, "history-file")
+            self._first_candidates = executor.submit(self._read_files, blocks)
+            executor.shutdown(wait=False)
+
     def load_first_blocks(self, after_span: Callable[[], object] = lambda: None) -> None:
         """Load the blocks that need little time. `update_blocks` waits for the others."""
         with self._locks.building:
             blocks = self._list_unloaded_blocks()
-            candidates = self._read_files(blocks)
+            started, self._first_candidates = self._first_candidates, None
+            candidates = started.result() if started else self._read_files(blocks)
             if is_large := self._is_large(blocks):
                 self._adopt_without_screening(candidates, after_span)
             else:

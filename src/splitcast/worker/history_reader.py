@@ -44,35 +44,48 @@ def read_spans(
     """Yield consecutive times of the chunks `indexes`, with all readings of each of `blocks`."""
     if not blocks:  # as at a large site's first start
         return
-    block_keys = [(*block.detector_ids, *block.aliases) for block in blocks]
-    keys = [key for own_keys in block_keys for key in own_keys]
-    bounds = list(pairwise(accumulate(map(len, block_keys), initial=0)))
-    chunk_limit = MAX_SPAN_READING_COUNT // (CHUNK_INTERVALS * max(len(keys), 1))
-    source_ids: tuple[str, ...] = ()
-    sources = np.full(len(keys), -1)
+    aliases = {alias for block in blocks for alias in block.aliases}
+    selection = _ColumnSelection([block.detector_ids for block in blocks])
+    alias_selection = _ColumnSelection([(*x.detector_ids, *x.aliases) for x in blocks])
+    chunk_limit = MAX_SPAN_READING_COUNT // (CHUNK_INTERVALS * max(len(alias_selection.keys), 1))
     for run in _list_runs(indexes, min(max(chunk_limit, 1), MAX_CHUNKS_PER_TRANSACTION)):
-        span_s, parts = store.chunk_span_s, []
+        span_s = store.chunk_span_s
         span = range(max(run.start * span_s, times.start), min(run.stop * span_s, times.stop))
-        for chunk in filter(None, map(store.read_chunk_block, run)):
-            if chunk.detector_ids != source_ids:
-                source_ids = chunk.detector_ids
-                columns = dict(zip(source_ids, range(len(source_ids)), strict=True))
-                sources = np.array([columns.get(key, -1) for key in keys])
-            chunk = select_times(chunk, span.start, span.stop)
-            values = {x: select_columns(y, sources, np.nan) for x, y in chunk.values.items()}
-            parts.append(ReadingBlock(chunk.timestamps, (), values))
-        joined = _concatenate_rows(parts, len(keys))
-        yield (
-            span,
-            [
-                ReadingBlock(
-                    joined.timestamps,
-                    own_keys,
-                    {quantity: array[:, start:stop] for quantity, array in joined.values.items()},
-                )
-                for own_keys, (start, stop) in zip(block_keys, bounds, strict=True)
-            ],
-        )
+        stored = filter(None, map(store.read_chunk_block, run))
+        chunks = [select_times(chunk, span.start, span.stop) for chunk in stored]
+        # Every detector has an alias, under which a store rarely has readings.
+        has_alias = not all(aliases.isdisjoint(chunk.detector_ids) for chunk in chunks)
+        yield span, (alias_selection if has_alias else selection).split_chunks(chunks)
+
+
+class _ColumnSelection:
+    """Arranges chunks in the columns of `block_keys`, the ids of each block."""
+
+    def __init__(self, block_keys: list[tuple[str, ...]]) -> None:
+        self._block_keys, self.keys = block_keys, [key for keys in block_keys for key in keys]
+        self._bounds = list(pairwise(accumulate(map(len, block_keys), initial=0)))
+        self._source_ids: tuple[str, ...] = ()
+        self._sources = np.full(len(self.keys), -1)
+
+    def split_chunks(self, chunks: list[ReadingBlock]) -> list[ReadingBlock]:
+        """Return one part of the consecutive `chunks` for each block."""
+        joined = _concatenate_rows(list(map(self._select_columns, chunks)), len(self.keys))
+        return [
+            ReadingBlock(
+                joined.timestamps,
+                keys,
+                {quantity: array[:, start:stop] for quantity, array in joined.values.items()},
+            )
+            for keys, (start, stop) in zip(self._block_keys, self._bounds, strict=True)
+        ]
+
+    def _select_columns(self, chunk: ReadingBlock) -> ReadingBlock:
+        if chunk.detector_ids != self._source_ids:
+            self._source_ids = chunk.detector_ids
+            columns = dict(zip(chunk.detector_ids, range(len(chunk.detector_ids)), strict=True))
+            self._sources = np.array([columns.get(key, -1) for key in self.keys])
+        values = {x: select_columns(y, self._sources, np.nan) for x, y in chunk.values.items()}
+        return ReadingBlock(chunk.timestamps, (), values)
 
 
 def compare_chunks(

@@ -80,8 +80,10 @@ class SiteRuntime:
         self._next_loader: tuple[tuple[object, ...], Future[HistoryLoader]] | None = None
         # A replaced history is served until the engine has published a step with the new one.
         self._serving_loader = self.loader = create_history_loader(configuration, self._readings)
+        self.loader.start_reading_files()  # which mostly needs no GIL, unlike the engine's start
         self._cleaned_loader: HistoryLoader | None = None
         self.detector_flags: dict[str, list[str]] = {}  # of a recently served forecast
+        self.writing_thread_ids: set[int] = set()  # which are storing or loading readings
         self.commit_cpu_wait_s = 0.0  # the part of the commits' time that is not the disk's
         self._cpu_wait = CpuWaitClock()
         self.recorder = ForecastRecorder(configuration)

@@ -10,13 +10,15 @@ from typing import Protocol
 from splitcast.ipc.publication import Publication
 from splitcast.settings.site_configuration import SiteConfiguration
 from splitcast.system.clocks import read_monotonic
-from splitcast.system.foreground import run_in_foreground
+from splitcast.system.foreground import POLL_PERIOD_S, run_in_foreground
 from splitcast.transport.network import PeerNetwork
 from splitcast.worker.fencing import Fence
 from splitcast.worker.monitors.site_monitor import SiteMonitor
 from splitcast.worker.publisher import RecordPublisher
 from splitcast.worker.runtime import SiteRuntime, TrainingEndedError
 from splitcast.worker.step_role import StepRole
+
+MAX_POST_WAIT_S = 0.1  # within the delay that a large site's step may have
 
 
 class LoopPolicy(Protocol):
@@ -116,6 +118,8 @@ class StepLoop:
             self.publish_forecast()
             return
         step_time = runtime.engine.get_next_step_time()
+        if step_time == 0 and runtime.writing_thread_ids:
+            self._wait_for_posts(network)
         network.poll_connections(min(step_time, deadline, publisher.refresh_time))
         self.policy.observe_network(network)
         if (now := read_monotonic()) >= step_time:
@@ -128,6 +132,13 @@ class StepLoop:
                 pass
         if now >= step_time or now >= publisher.refresh_time:
             self.publish_forecast()
+
+    def _wait_for_posts(self, network: PeerNetwork) -> None:
+        """Delay the work between two steps, beside which a post would get half of the GIL."""
+        renewal_time = self._runtime.engine.publisher.get_renewal_time()
+        end_time = min(read_monotonic() + MAX_POST_WAIT_S, renewal_time)
+        while self._runtime.writing_thread_ids and (now := read_monotonic()) < end_time:
+            network.poll_connections(min(now + POLL_PERIOD_S, end_time))
 
     def publish_forecast(self) -> None:
         with run_in_foreground():

@@ -98,12 +98,17 @@ class WorkerBackend:
     def apply_operation(self, operation: Operation) -> OperationResult:
         """Every change that this process makes to the reading store passes through here."""
         operation = self._add_aliases(operation)
-        with self.write_lock:
-            result = None if self.role else self.writer.apply_operation(operation)
-        if result is None:  # replicated commands wait for their round trips concurrently
-            result = self.writer.apply_operation(operation, _JOB_ID.get())
-        _JOB_ID.set(0)
-        if self._runtime.load_recent_writes():
+        self._runtime.writing_thread_ids.add(thread_id := threading.get_ident())
+        try:
+            with self.write_lock:
+                result = None if self.role else self.writer.apply_operation(operation)
+            if result is None:  # replicated commands wait for their round trips concurrently
+                result = self.writer.apply_operation(operation, _JOB_ID.get())
+            _JOB_ID.set(0)
+            is_loaded = self._runtime.load_recent_writes()
+        finally:
+            self._runtime.writing_thread_ids.discard(thread_id)
+        if is_loaded:
             self.live_write_time = self.live_write_time or time.monotonic()
         else:
             # The loader may be busy with an import, and the readings are durable without it.

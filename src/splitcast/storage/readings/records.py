@@ -29,6 +29,7 @@ from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 import lmdb
+import numpy as np
 from msgspec import Struct, ValidationError, msgpack
 from msgspec.structs import replace
 
@@ -248,14 +249,19 @@ class Records:
                 digests[index] = bytes(key)[1 : 1 + INTEGER_SIZE] + checksum
         return digests
 
-    def read_chunks_backward(self, end: int | None) -> Iterator[Chunk]:
-        """Yield the chunks that begin before `end`, newest first."""
+    def find_latest_timestamp(self, end: int | None = None) -> int | None:
+        """Return the newest one, before `end` if that is given. It merges no appendices."""
         index = MAX_INDEX if end is None else (end - 1) // self.chunk_span_s + 1
         cursor = self.transaction.cursor()
         if cursor.set_range(get_key(CHUNK_PREFIX, index)):  # the metadata follows all chunks
             while cursor.prev() and (key := bytes(cursor.key())).startswith(CHUNK_PREFIX):
                 base = migration.convert_chunk(self._decode_record(cursor.value(), Chunk))
-                yield self._merge_appendices(decode_integer(key[1:]), base)
+                appendices = self.read_appendices(decode_integer(key[1:]))
+                chunks = base, *(item.content for item in appendices)
+                timestamps = np.frombuffer(b"".join([x.timestamps for x in chunks]), "<i8")
+                if len(timestamps := timestamps if end is None else timestamps[timestamps < end]):
+                    return int(timestamps.max())
+        return None
 
     def find_latest_chunk_start(self) -> int:
         """Return 0 without readings. It reads only a key."""

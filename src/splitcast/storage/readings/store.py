@@ -231,7 +231,7 @@ class ReadingStore:
         if end is None or latest_timestamp is None or latest_timestamp < end:
             return latest_timestamp
         with self.open_records() as records:
-            return _find_latest_timestamp(records, end)
+            return records.find_latest_timestamp(end)
 
     def list_changes(self, includes_revisions: bool = True) -> list[Change]:
         """Return the changes that can be undone or redone, oldest first."""
@@ -334,7 +334,7 @@ class ReadingStore:
         if summary.commit_id != self.environment.get_commit_id():
             with self.open_records() as records:
                 commit_id = self.environment.get_snapshot_id(records.transaction)
-                summary = _Summary(commit_id, records.metadata, _find_latest_timestamp(records))
+                summary = _Summary(commit_id, records.metadata, records.find_latest_timestamp())
             self._summary = summary
         return summary
 
@@ -366,11 +366,3 @@ def _is_retained(records: Records, index: int, chunk: Chunk) -> bool:
     changes = map(records.read_change, [*change_ids, *records.list_revision_names(index)])
     now = time.time()
     return any(change and not change.is_past_undo_period(now, now) for change in changes)
-
-
-def _find_latest_timestamp(records: Records, end: int | None = None) -> int | None:
-    for chunk in records.read_chunks_backward(end):
-        for timestamp in np.frombuffer(chunk.timestamps, "<i8")[::-1].tolist():
-            if end is None or timestamp < end:
-                return int(timestamp)
-    return None
