@@ -12,6 +12,7 @@ MAX_PAUSE_S = 0.5  # so that the computation also ends if the foreground is neve
 SHORT_WAIT_S = 0.03  # a usual commit, after which the step goes on
 
 _thread_ids: set[int] = set()  # of the process, like the GIL
+_paused_ids: set[int] = set()
 _wait_starts: dict[int, float] = {}  # by thread id; monotonic
 
 
@@ -37,10 +38,17 @@ class _Wait:
 run_in_foreground, leave_foreground = _Foreground, _Wait
 
 
+def has_paused_threads() -> bool:
+    """Return whether a computation waits for the foreground, whose optional work should end."""
+    return bool(_paused_ids)
+
+
 def yield_to_foreground() -> None:
     """Wait until no thread is in the foreground. A thread that is in it does not wait."""
     deadline = time.monotonic() + MAX_PAUSE_S
     while threading.get_ident() not in _thread_ids and (now := time.monotonic()) < deadline:
         if all(_wait_starts.get(item, now) < now - SHORT_WAIT_S for item in [*_thread_ids]):
-            return
+            break
+        _paused_ids.add(threading.get_ident())
         time.sleep(POLL_PERIOD_S)
+    _paused_ids.discard(threading.get_ident())

@@ -12,6 +12,7 @@ import time
 from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
+from typing import Literal
 
 import numpy as np
 from msgspec import Struct, msgpack
@@ -45,12 +46,16 @@ POLL_PERIOD_S = 0.25
 HEAP_BLOCK_BYTES = 9 << 20  # above the size of a chunk of 20,000 detectors
 
 
+# Write the blocks' files from the store; screen what those files have; write the screening file.
+Task = Literal["build", "screen", "export"]
+
+
 class _Job(Struct):
     parameters: RegionParameters
     annotations: Sequence[Annotation]
     site_ids: tuple[str, ...]
     blocks: list[tuple[tuple[str, ...], dict[str, str], list[list[int]]]]  # ids, aliases, nearby
-    is_export: bool  # write the screening file instead of the blocks' files
+    task: Task
 
 
 def build_blocks(
@@ -98,7 +103,10 @@ def derive_block(
 
 
 def run_builder_processes(
-    state_directory: Path, site_ids: tuple[str, ...], blocks: Sequence[History]
+    state_directory: Path,
+    site_ids: tuple[str, ...],
+    blocks: Sequence[History],
+    task: Task = "build",
 ) -> Generator[None, None, None]:
     """Write the files of `blocks` in child processes. Yield every POLL_PERIOD_S until they end."""
     count = min(len(os.sched_getaffinity(0)), MAX_PROCESS_COUNT, len(blocks))
@@ -107,7 +115,7 @@ def run_builder_processes(
     try:
         with suppress(OSError):
             for index in range(count):
-                pids.append(_spawn_builder(state_directory, site_ids, blocks[index::count]))
+                pids.append(_spawn_builder(state_directory, site_ids, blocks[index::count], task))
         yield
         while pids:
             time.sleep(POLL_PERIOD_S)
@@ -127,7 +135,7 @@ def save_snapshots_in_process(state_directory: Path, history: SiteHistory) -> bo
     if len(history.blocks) < MIN_EXPORTED_BLOCK_COUNT:
         return False
     pin_release()
-    pid = _spawn_builder(state_directory, history.detector_ids, history.blocks, is_export=True)
+    pid = _spawn_builder(state_directory, history.detector_ids, history.blocks, "export")
     if os.waitpid(pid, 0)[1]:
         return False
     for block in history.blocks:
@@ -139,10 +147,10 @@ def _spawn_builder(
     state_directory: Path,
     site_ids: tuple[str, ...],
     blocks: Sequence[History],
-    is_export: bool = False,
+    task: Task,
 ) -> int:
     items = [(block.detector_ids, block.aliases, block.nearby.tolist()) for block in blocks]
-    job = _Job(blocks[0].parameters, blocks[0].annotations, site_ids, items, is_export)
+    job = _Job(blocks[0].parameters, blocks[0].annotations, site_ids, items, task)
     content = msgpack.encode(job)
     with open(create_memory_file("splitcast-history", len(content)), "wb", 0) as file:
         file.write(content)
@@ -158,19 +166,22 @@ def _run_job(state_directory: Path, job: _Job) -> None:
         block.set_nearby(np.array(nearby, np.int64))
         block.set_annotations(job.annotations)
     with closing(ReadingStore(state_directory, job.parameters.interval_s)) as store:
-        if job.is_export:
-            loaded = (_load_block(state_directory, block) for block in blocks)
+        loaded = (_load_block(state_directory, block) for block in blocks)
+        if job.task == "export":
             ScreeningFile(state_directory, store).save_snapshots(loaded)
-            return
-        for block, digests in build_blocks(store, job.site_ids, blocks, lambda: None):
-            HistoryFile(state_directory, block).save_readings(block, digests)
+        elif job.task == "screen":
+            for block in loaded:
+                HistoryFile(state_directory, block).save_readings(block, {})
+        else:
+            for block, digests in build_blocks(store, job.site_ids, blocks, lambda: None):
+                HistoryFile(state_directory, block).save_readings(block, digests)
 
 
 def _load_block(state_directory: Path, block: History) -> History:
     file, loaded = HistoryFile(state_directory, block, True), block.create_empty_copy()
     if file.load_readings(loaded) is None:
         raise SplitcastError(f"{file.index_path} is missing or invalid")
-    loaded.screen_readings()  # those that were deferred
+    loaded.screen_readings()  # a file may have deferred or derived readings
     return loaded
 
 

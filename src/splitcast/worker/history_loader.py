@@ -173,11 +173,12 @@ class HistoryLoader:
 
         Old ones wait until all blocks are loaded, since screening an import may take minutes.
         """
-        self._read_new_versions()
+        self.read_new_versions()
         if all(block.is_loaded for block in self.history.blocks):
             self._screen_pending_readings(is_blocking=False)
 
-    def _read_new_versions(self) -> None:
+    def read_new_versions(self) -> None:
+        """Like `load_changes`, but leave the old readings pending."""
         with self._locks.changes:
             version, end = self._store.get_version(), get_loadable_end()
             if version == self._loaded_version and not self.future_timestamp:
@@ -228,14 +229,18 @@ class HistoryLoader:
         is_usable &= (old.parameters, old.annotations) == (new.parameters, new.annotations)
         is_renamed = any(old.has_detector(x) for x in {*new.detector_ids} - {*old.detector_ids})
         if is_usable and not is_renamed and self._is_large(old.blocks):
+            digests, candidates = previous._digests, []
             for block in blocks:
-                digests, keys = previous._digests, [*block.detector_ids, *block.aliases]
+                keys = [*block.detector_ids, *block.aliases]
                 sources = list({old.get_block(key) for key in keys if old.has_detector(key)})
                 is_complete = all(map(old.has_detector, keys))
                 is_complete &= not any(states[source].is_outdated for source in sources)
                 history = derive_block(self._store, new.detector_ids, block, sources)
-                candidate = _Candidate(block, history, digests, False, is_complete)
-                self._adopt_candidates([candidate], lambda: None)
+                candidates.append(_Candidate(block, history, digests, False, is_complete))
+                with suppress(OSError):  # without digests, a start would compare every chunk
+                    self._states[block].file.save_readings(history, {})
+            self._screen_in_processes(candidates)
+            self._adopt_candidates(candidates, lambda: None)
         if not all(block.is_loaded for block in blocks):
             self.update_blocks()
 
@@ -295,7 +300,7 @@ class HistoryLoader:
         ]:
             with self._locks.changes:
                 digests = read_settled_digests(self._store, self._find_times())
-                self._read_new_versions()
+                self.read_new_versions()
                 is_outdated = any(x.is_outdated or x.pending for x in self._states.values())
                 if not is_outdated and self._store.get_rewrite_version() == self._rewrite_version:
                     self._digests = digests
@@ -401,7 +406,7 @@ class HistoryLoader:
                 else:
                     yield block, changes
 
-        self._read_new_versions()
+        self.read_new_versions()
         self._screen_pending_readings(is_blocking=True)  # which may have been removed since
         with self._locks.changes:
             with self._locks.recent:
@@ -457,6 +462,15 @@ class HistoryLoader:
                 waiting.difference_update(ready)
                 self._load_files(ready, self.load_changes)
                 yield
+
+    def _screen_in_processes(self, candidates: list[_Candidate]) -> None:
+        """Replace each saved history by its screened file. The worker's own thread would pause."""
+        if candidates and not self._is_read_only:
+            by_block, site_ids = {x.block: x for x in candidates}, self.history.detector_ids
+            polls = run_builder_processes(self._state_directory, site_ids, [*by_block], "screen")
+            deque(polls, maxlen=0)
+            for loaded in self._read_files([*by_block]):
+                by_block[loaded.block].history = loaded.history
 
     def _adopt_candidates(
         self,

@@ -228,7 +228,7 @@ class SiteRuntime:
         loader.history.set_links(configuration.manifest.links)
         load_annotations(loader.history, configuration)
         self.engine.model.prepare_edges(configuration.manifest)  # a hub's would stall its steps
-        loader.load_changes()
+        loader.read_new_versions()  # the screening of an import would delay the change
         return loader
 
     def _create_engine(self, configuration: SiteConfiguration, epoch: int) -> Engine:

@@ -10,7 +10,7 @@ from typing import Protocol
 from splitcast.ipc.publication import Publication
 from splitcast.settings.site_configuration import SiteConfiguration
 from splitcast.system.clocks import read_monotonic
-from splitcast.system.foreground import POLL_PERIOD_S, run_in_foreground
+from splitcast.system.foreground import POLL_PERIOD_S, has_paused_threads, run_in_foreground
 from splitcast.transport.network import PeerNetwork
 from splitcast.worker.fencing import Fence
 from splitcast.worker.monitors.site_monitor import SiteMonitor
@@ -117,6 +117,8 @@ class StepLoop:
         if deadline is None or (network := runtime.network) is None:
             self.publish_forecast()
             return
+        if has_paused_threads():  # deferred readings are in the forecasts, unlike a correction
+            runtime.engine.publisher.has_screening_slice = False
         step_time = runtime.engine.get_next_step_time()
         if step_time == 0 and runtime.writing_thread_ids:
             self._wait_for_posts(network)
