@@ -33,7 +33,8 @@ from splitcast.schema.arrays import Booleans, Floats, Integers
 from splitcast.schema.quantities import Quantity
 from splitcast.schema.time_grid import HOUR_S
 
-PREPARED_SAMPLE_COUNT = 800  # rows times detectors; more no longer fit the processor's cache
+# Rows times detectors. More at once would save little time, and need more memory and a longer step.
+PREPARED_SAMPLE_COUNT, MIN_PREPARED_BATCH_COUNT = 400, 2
 OUTAGE_RANGE_S = (1200, 12 * HOUR_S)
 # A step of a live site prepares at most this many blocks that it lacks. It trains no others.
 MAX_UNPREPARED_COUNT = 4
@@ -80,7 +81,7 @@ class BatchCache:
         layout = split_network.layout
         sample_count = BATCH_SIZE * max(len(block.detector_ids) for block in layout.blocks)
         # The batches that a block prepares at once: a divisor of CYCLE_LENGTH.
-        fitting_count = max(PREPARED_SAMPLE_COUNT // sample_count, 1)
+        fitting_count = max(PREPARED_SAMPLE_COUNT // sample_count, MIN_PREPARED_BATCH_COUNT)
         self._span = min(1 << fitting_count.bit_length() - 1, CYCLE_LENGTH)
         self._chunk_blocks = [{item.block_index for item in x.sources} for x in layout.chunks]
         self._block_chunks = [
