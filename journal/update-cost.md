@@ -76,4 +76,4 @@ From one run with a timer around every call, whose total was 2,236 µs. The roof
 | Delta | 350 | 180 | 3 vectors, and 140 µs of zstd with warm caches |
 
 The rooflines add up to about 0.55 ms. A NumPy call costs 2 to 10 µs here even on a few hundred values, and an update has about 180.
-Closing the gap needs fused kernels, which NumPy lacks, or less precise updates.
+Closing the gap needs fused kernels, which NumPy lacks, or less precise updates. [generated-loops.md](generated-loops.md) continues from here.

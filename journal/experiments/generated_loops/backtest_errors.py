@@ -1,4 +1,4 @@
-"""Print the joint backtest's errors with the feed on time, late and down, and its CPU time.
+"""Print the joint backtest's errors with the feed on time, late and down.
 
 Usage: PYTHONPATH=SOURCE python backtest_errors.py DATA_SET_DIRECTORY TARGET SEED SITE_COUNT
 """
@@ -25,4 +25,4 @@ if __name__ == "__main__":
     )
     names = "all", "feed_late", "feed_outage"
     errors = [f"{scores.sum_sites('joint', name).compute_mae().mean():.4f}" for name in names]
-    print(os.environ["PYTHONPATH"], directory.name, seed, *errors, f"{sum(os.times()[:4]):.0f} s")
+    print(os.environ["PYTHONPATH"], directory.name, seed, *errors)

@@ -62,4 +62,6 @@ def list_supported_targets() -> list[Target]:
         "FMA3": Target("x86_64-linux-gnu", "+avx,+fma", 8, 16),
         "SSE41": Target("x86_64-linux-gnu", "+sse4.1", 4, 16),
     }
-    return [target for feature, target in targets.items() if __cpu_features__[feature]]
+    if supported := [target for feature, target in targets.items() if __cpu_features__[feature]]:
+        return supported
+    raise RuntimeError(f"the processor is {platform.machine()}; expected x86_64 or aarch64")
