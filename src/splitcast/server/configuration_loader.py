@@ -28,6 +28,7 @@ from splitcast.settings.site_configuration import (
     select_peers,
 )
 from splitcast.settings.subscription import read_subscription
+from splitcast.system.caches import FileCache
 
 logger = logging.getLogger(__name__)
 
@@ -43,7 +44,7 @@ class ConfigurationLoader:
         """`version` is that of the files before the running configuration was read."""
         self.load_certificate: Callable[[], object] = lambda: None
         self.is_complete = False  # the last load had no error
-        self._version = version
+        self._version, self._cache = version, FileCache()
 
     def load_changes(self, running: SiteConfiguration) -> LoadResult | None:
         """Return None if no file has changed since a complete load. No file can make it raise."""
@@ -54,13 +55,16 @@ class ConfigurationLoader:
         configuration = running
         with _collect_error(errors):
             if (running.directory / REPLICA_FILE).exists():
-                edited = _keep_usable_model(running, _load_replica_files(running, errors), errors)
+                edited = _load_replica_files(running, self._cache, errors)
+                edited = _keep_usable_model(running, edited, errors)
                 configuration = apply_access_settings(running, edited.settings)
             else:
                 # Access changes apply even if another file is invalid.
                 configuration = apply_access_settings(running, read_settings(running.directory))
-                edited = load_site_configuration(running.directory)
+                edited = load_site_configuration(running.directory, cache=self._cache)
             validate_change(running, edited)
+            if edited.manifest == running.manifest:  # the other processes have that object
+                edited = dataclasses.replace(edited, manifest=running.manifest)
             configuration = dataclasses.replace(edited, documents=running.documents)
             configuration.require_valid_parameters()
             configuration.record_parameters()
@@ -85,7 +89,9 @@ def load_documents(configuration: SiteConfiguration, errors: list[str]) -> SiteC
     return dataclasses.replace(configuration, documents=documents)
 
 
-def _load_replica_files(running: SiteConfiguration, errors: list[str]) -> SiteConfiguration:
+def _load_replica_files(
+    running: SiteConfiguration, cache: FileCache, errors: list[str]
+) -> SiteConfiguration:
     """A committed change applies even if another file, or an edit of an address, is rejected."""
     settings = running.settings
     with _collect_error(errors):
@@ -94,7 +100,7 @@ def _load_replica_files(running: SiteConfiguration, errors: list[str]) -> SiteCo
             settings = replace(edited, **{name: getattr(settings, name) for name in LOCAL_SETTINGS})
         validate_startup_settings(running.settings, edited)
     with _collect_error(errors):
-        return load_site_configuration(running.directory, settings)
+        return load_site_configuration(running.directory, settings, cache)
     peers = select_peers(running.manifest, settings)
     return dataclasses.replace(running, settings=settings, peers=peers)
 

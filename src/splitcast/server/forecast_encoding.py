@@ -55,13 +55,20 @@ class ForecastEncoder:
     """Owns the layouts of the forecast that was last passed to `set_forecast`."""
 
     def __init__(self, manifest: Manifest) -> None:
-        self.manifest = manifest
+        self._manifest = manifest
         self._row_store = RowStore()
         self._layouts: dict[Variant, ResponseLayout] = {}
         self._content: Content | None = None  # it is everything but the numbers of the steps
         self._site_rows: dict[Variant, Rows] = {}
         self._site_responses: dict[Variant, bytes] = {}  # of this step, unless they are large
         self.forecast: ServedForecast | None = None
+
+    def try_set_manifest(self, manifest: Manifest) -> bool:
+        """Return False if it changes a response. A hub's new encoder takes 0.1 s to fill."""
+        if self._content is not None and not self.detectors.has_same_labels(manifest):
+            return False
+        self._manifest = manifest
+        return True
 
     def set_forecast(self, forecast: ServedForecast) -> None:
         if forecast is not self.forecast:
@@ -126,7 +133,7 @@ class ForecastEncoder:
 
     def _set_content(self, content: Content) -> None:
         if self._content is None or content.detectors != self.detectors.encoded_table:
-            self.detectors: Detectors = Detectors(self.manifest, content.detectors)
+            self.detectors: Detectors = Detectors(self._manifest, content.detectors)
             self._site_selection: Selection = Selection(
                 self.detectors, None, range(len(content.blocks))
             )

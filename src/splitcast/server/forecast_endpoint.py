@@ -38,7 +38,7 @@ class ForecastService:
         self._rendering_tasks: dict[ResponseLayout, asyncio.Task[None]] = {}
 
     def reload_manifest(self) -> None:
-        if (manifest := self._backend.configuration.manifest) != self.encoder.manifest:
+        if not self.encoder.try_set_manifest(manifest := self._backend.configuration.manifest):
             self.encoder = ForecastEncoder(manifest)
 
     def render_default_layout(self) -> None:

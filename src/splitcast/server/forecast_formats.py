@@ -52,8 +52,8 @@ class Detectors:
         self.unit = manifest.parameters.unit
         self.speed_unit = manifest.parameters.get_speed_unit()
         self.coordinates = manifest.coordinates
-        labels = [self.unit, self.speed_unit, *map(manifest.coordinates.get, table.ids)]
-        self.digest = xxh3_64_intdigest(encoded_table + orjson.dumps(labels))
+        self._labels = _list_labels(manifest, table.ids)
+        self.digest = xxh3_64_intdigest(encoded_table + orjson.dumps(self._labels))
         self.ids, self.keys = table.ids, [quote(each).encode() for each in table.ids]
         self.block_rows: list[Integers] = [rows.astype(int) for rows in table.list_block_rows()]
         self.blocks_by_row = np.empty(len(table.ids), int)
@@ -65,6 +65,9 @@ class Detectors:
         self.blocks_by_key: dict[bytes, int] = dict(
             zip(self.keys, self.blocks_by_row.tolist(), strict=True)
         )
+
+    def has_same_labels(self, manifest: Manifest) -> bool:
+        return _list_labels(manifest, self.ids) == self._labels
 
     def select_rows(self, rows: list[int]) -> tuple[list[bytes], list[str]]:
         """Return their keys and their ids."""
@@ -298,6 +301,12 @@ class GeoJsonLayout(ResponseLayout):
             }
             properties = values_template % tuple(row.split(b","))
             self.entries[key] = orjson.dumps(feature)[:-2] + properties
+
+
+def _list_labels(manifest: Manifest, detector_ids: Iterable[str]) -> list[object]:
+    """Return everything that a response takes from `manifest`."""
+    units = manifest.parameters.unit, manifest.parameters.get_speed_unit()
+    return [*units, *map(manifest.coordinates.get, detector_ids)]
 
 
 def _select_entries(entries: dict[bytes, bytes], keys: Collection[bytes] | None) -> Iterable[bytes]:

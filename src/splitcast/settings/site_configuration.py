@@ -7,7 +7,7 @@ import os
 import secrets
 from collections.abc import Callable, Hashable, Mapping
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, fields
 from functools import cached_property
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar
@@ -27,6 +27,7 @@ from splitcast.region.own_detectors import apply_own_detectors
 from splitcast.region.parameters import restore_fixed_parameters, validate_parameter_change
 from splitcast.schema.region_parameters import RegionParameters
 from splitcast.settings.api_access import CorsOrigin, NamedToken, TokenName
+from splitcast.system.caches import CachingPickler, FileCache
 from splitcast.system.files import PRIVATE_MODE, read_toml, write_toml
 
 SETTINGS_VERSION = 1
@@ -106,6 +107,9 @@ class ListenSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     https: HttpsMode = "auto"
 
 
+_manifest_codec = CachingPickler[Manifest]()
+
+
 @dataclass(frozen=True)
 class SiteConfiguration:
     """An immutable copy of a site's settings and manifest, and the peers that both allow."""
@@ -117,6 +121,14 @@ class SiteConfiguration:
     parameter_error: str = ""  # why `manifest` lacks an edit of the file's parameters
     # The last valid content of the files that requests read, by the function that reads it.
     documents: Mapping[Callable[[Path], Any], Any] = field(default_factory=dict)
+
+    def __getstate__(self) -> dict[str, Any]:
+        """Every process of a site gets each new configuration, and a hub's manifest takes 0.1 s."""
+        state = {each.name: getattr(self, each.name) for each in fields(self)}
+        return state | {"manifest": _manifest_codec.encode_value(self.manifest)}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state, manifest=_manifest_codec.decode_value(state["manifest"]))
 
     @property
     def site_id(self) -> str:
@@ -275,13 +287,15 @@ def select_peers(manifest: Manifest, settings: SiteSettings) -> dict[str, SiteEn
 
 
 def load_site_configuration(
-    directory: Path, settings: SiteSettings | None = None
+    directory: Path, settings: SiteSettings | None = None, cache: FileCache | None = None
 ) -> SiteConfiguration:
+    """With a `cache`, the manifest and the card are parsed only if their files have changed."""
+    cache = cache or FileCache()
     settings = settings or read_settings(directory)
     manifest_path = get_document_directory(directory) / MANIFEST_FILE
     if not manifest_path.exists():
         raise InputError(f"{manifest_path} does not exist; run `splitcast site join` first")
-    manifest = read_manifest(manifest_path)
+    manifest = cache.read_file(manifest_path, read_manifest)
     if settings.site_id not in manifest.sites:
         raise InputError(f"{manifest_path} does not list site {settings.site_id!r}")
     recorded, parameter_error = read_recorded_parameters(directory) or manifest.parameters, ""
@@ -291,7 +305,8 @@ def load_site_configuration(
         parameters = restore_fixed_parameters(recorded, manifest.parameters)
         manifest, parameter_error = replace(manifest, parameters=parameters), str(error)
     card_path = manifest_path.with_name(CARD_FILE)
-    if card_path.exists() and (card := read_card(card_path)).site_id == settings.site_id:
+    card = cache.read_file(card_path, read_card) if card_path.exists() else None
+    if card and card.site_id == settings.site_id:
         manifest = apply_own_detectors(manifest, card)
     peers = select_peers(manifest, settings)
     return SiteConfiguration(directory, settings, manifest, peers, parameter_error)

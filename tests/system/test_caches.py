@@ -1,0 +1,26 @@
+import pickle
+
+from splitcast.system.caches import CachingPickler, FileCache
+from splitcast.system.files import replace_file
+
+
+def test_file_is_read_again_only_after_a_change(tmp_path):
+    path, cache, contents = tmp_path / "document", FileCache(), []
+
+    def read_document(path):
+        contents.append(path.read_bytes())
+        return contents[-1]
+
+    for content in (b"first", b"other", b"first"):
+        replace_file(path, content)
+        assert [cache.read_file(path, read_document) for _ in range(2)] == [content] * 2
+    assert contents == [b"first", b"other", b"first"]
+
+
+def test_receiver_keeps_its_object_while_the_value_is_unchanged():
+    sender, receiver, value = CachingPickler(), CachingPickler(), {"a": [1]}
+    first = receiver.decode_value(sender.encode_value(value))
+    assert first == value
+    assert receiver.decode_value(bytes(bytearray(sender.encode_value(value)))) is first
+    assert receiver.decode_value(sender.encode_value({"a": [2]})) == {"a": [2]}
+    assert pickle.loads(sender.encode_value(value)) == value
