@@ -43,3 +43,22 @@ The benchmark's synthetic worker used to change only 3 blocks per step, which ha
 | By row; two runs | 0.46, 0.48 | 3.9, 4.7 | 13, 13 |
 
 One server instead of two took 0.39 cores with rendering by block, so each process has a fixed cost. A third of the rest is the system call that sends, and OpenSSL.
+
+## A changed file stopped the hub for seconds
+The hub's clients timed out, and then reconnected all at once, just when the benchmark ran `site update`. Requests are held from any change of a site's directory until it has been read,
+so that a revoked token fails at once. That reload parsed the hub's manifest of 4.8 MB again (0.5 s), and pickled it for each extra server and twice for the worker (0.1 s each).
+
+Now the loader parses only the files that have changed, a manifest is pickled once, a process keeps its object if the pickle is unchanged, and an encoder survives a manifest that changes none of its labels.
+This is the longest latency after replacing one file, with 4 servers on 2 cores at 2,000 requests/s, in one run each:
+
+| File, ms | Before | With the caches | Also keeping the encoder |
+|---|---|---|---|
+| `site.toml`, twice | 1,368, 1,513 | 172, 166 | 212, 220 |
+| `card.toml`, with a new detector | 1,767 | 885 | 949 |
+| `region.toml` | 1,556 | 1,292 | 1,023 |
+
+A new detector still costs 0.12 s to parse, 0.15 s to pickle and 0.08 s to unpickle, one after the other. Holding forecasts only for the tokens would remove that, but needs two kinds of hold. It was not built.
+
+## The hub's worker had a small site's weight
+Under `cluster up`, all 400 workers had nice 19. In a run of be50bbed that saturated its 16 cores, the hub's worker got 0.25 cores of the 0.9 that it needs. A worker's weight now follows its detectors.
+The supervisor's scans of 400 directories took about 0.1 cores at the servers' priority, and now run every 8 s instead of every 2.

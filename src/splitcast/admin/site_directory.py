@@ -164,4 +164,4 @@ def yield_to_site(directory: Path) -> None:
     With less, the worker would wait for the locks that the command holds.
     """
     if is_site_running(directory):
-        lower_thread_priority(0, WorkerPriority.NICE)
+        lower_thread_priority(0, WorkerPriority())

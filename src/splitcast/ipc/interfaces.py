@@ -11,12 +11,13 @@ from splitcast.errors import SplitcastError
 from splitcast.http.request_parser import Request
 from splitcast.settings.site_configuration import SiteConfiguration
 from splitcast.storage.readings.operations import OperationResult
+from splitcast.system.priority import WorkerPriority
 
 
 class WorkerArguments(NamedTuple):
     """What a worker inherits from its server."""
 
-    priority: int  # a WorkerPriority
+    priority: WorkerPriority
     channel_descriptor: int
     publication_descriptor: int
     lease_descriptor: int

@@ -69,7 +69,8 @@ def run_site_process(
         version = get_configuration_version(directory)
         configuration = load_documents(load_site_configuration(directory), errors=[])
         gc.freeze()  # a full collection would pause serving, and copy the shared pages
-        priority = select_worker_priority(colocated_count)
+        detector_count = len(configuration.manifest.sites[configuration.site_id].detectors)
+        priority = select_worker_priority(colocated_count, detector_count)
         supervisor = WorkerSupervisor(directory, priority, lock_descriptor, run_worker_process)
         configure_logging()
         uvloop.run(

@@ -21,7 +21,6 @@ from splitcast.site.replica_start import ReplicaStarter, start_worker_replica
 from splitcast.storage.common.environment import DATA_FILE
 from splitcast.system.logs import configure_logging
 from splitcast.system.priority import (
-    WorkerPriority,
     lower_own_priority,
     prioritize_step_thread,
 )
@@ -39,7 +38,7 @@ def run_worker_process(arguments: WorkerArguments, directory: str) -> NoReturn:
     exit_status = 1
     try:
         setproctitle(f"splitcast worker {directory}")
-        lower_own_priority(WorkerPriority(arguments.priority))
+        lower_own_priority(arguments.priority)
         configure_logging()
         channel = _open_channel(arguments.channel_descriptor)
         try:

@@ -14,14 +14,17 @@ import struct
 import threading
 import time
 from contextlib import suppress
-from enum import IntEnum
+from math import log
 from pathlib import Path
+from typing import NamedTuple
 
 WORKER_NICE = 10  # a tenth of a server's weight
 MAX_NICE_WORKERS_PER_CPU = 8  # more of them would outweigh a server
 # SCHED_IDLE has a still lower weight. But the kernel then counts a worker's CPU as idle, and wakes
 # servers there although another CPU is free.
 LOWEST_NICE = 19
+MAX_LOWEST_DETECTOR_COUNT = 200
+NICE_WEIGHT_RATIO = 1.25  # of two successive levels, in Linux
 AUTOGROUP_RETRY_DELAY_S = 1.0  # without root, all processes together may make 10 changes a second
 PR_SET_PDEATHSIG = 1
 SCHED_SETATTR_NUMBERS = {"x86_64": 314, "aarch64": 274}
@@ -34,32 +37,37 @@ SCHED_FLAG_RESET_ON_FORK = 1  # threads started later get the default time slice
 _libc = ctypes.CDLL(None)
 
 
-class WorkerPriority(IntEnum):
-    OWN_GROUP = 0  # for a site that was started alone, perhaps beside others in other sessions
-    NICE = 1  # the colocated sites share a session
-    LOWEST = 2  # the same, and they are many
+class WorkerPriority(NamedTuple):
+    nice: int = WORKER_NICE
+    is_batch: bool = False  # with SCHED_BATCH, a waking worker preempts no other
+    has_own_group: bool = False  # else the colocated sites share a session
 
 
-def select_worker_priority(colocated_count: int | None) -> WorkerPriority:
-    """`colocated_count` is the number of sites of this site's supervisor, if it has one."""
+def select_worker_priority(colocated_count: int | None, detector_count: int) -> WorkerPriority:
+    """`colocated_count` is the number of sites of this site's supervisor, if it has one.
+
+    Among many sites, a worker's weight follows its detectors. With a small site's weight, a hub
+    would get a small site's share of the CPUs whenever all workers are busy.
+    """
     if colocated_count is None:
-        return WorkerPriority.OWN_GROUP
-    is_dense = colocated_count > MAX_NICE_WORKERS_PER_CPU * len(os.sched_getaffinity(0))
-    return WorkerPriority.LOWEST if is_dense else WorkerPriority.NICE
+        return WorkerPriority(has_own_group=True)
+    if colocated_count <= MAX_NICE_WORKERS_PER_CPU * len(os.sched_getaffinity(0)):
+        return WorkerPriority()
+    weight = max(detector_count / MAX_LOWEST_DETECTOR_COUNT, 1)
+    return WorkerPriority(max(LOWEST_NICE - round(log(weight, NICE_WEIGHT_RATIO)), 0), True)
 
 
 def lower_thread_priority(thread_id: int, priority: WorkerPriority) -> None:
     """The threads that it starts afterwards inherit the priority."""
-    nice = LOWEST_NICE if priority is WorkerPriority.LOWEST else WORKER_NICE
     with suppress(OSError):  # it has ended, or its priority is lower already
-        os.setpriority(os.PRIO_PROCESS, thread_id, nice)
-    if priority is WorkerPriority.LOWEST:  # with SCHED_BATCH, a waking worker preempts no other
-        _set_scheduling(thread_id, os.SCHED_BATCH, 0, nice, WORKER_SLICE_NS)
+        os.setpriority(os.PRIO_PROCESS, thread_id, priority.nice)
+    if priority.is_batch:
+        _set_scheduling(thread_id, os.SCHED_BATCH, 0, priority.nice, WORKER_SLICE_NS)
 
 
 def lower_own_priority(priority: WorkerPriority) -> None:
     lower_thread_priority(0, priority)
-    if priority is WorkerPriority.OWN_GROUP:
+    if priority.has_own_group:
         os.setsid()
         threading.Thread(target=_lower_group_weight, name="priority", daemon=True).start()
 
@@ -71,7 +79,7 @@ def prioritize_serving_thread() -> None:
 
 
 def prioritize_step_thread() -> None:
-    """Among workers of the lowest priority, let the calling thread run before other threads."""
+    """Among the workers of many sites, let the calling thread run before other threads."""
     if os.sched_getscheduler(0) == os.SCHED_BATCH:
         _set_scheduling(0, os.SCHED_BATCH, 0, os.nice(0), STEP_SLICE_NS)
 
