@@ -20,6 +20,8 @@ class Admission:
 
     def record_freshness(self, step: int, is_fresh: bool, is_site_late: bool) -> bool:
         """Return whether the neighbor is admitted after an observation at `step`."""
+        if is_fresh and self._is_admitted:
+            return True  # `_fresh_count` matters only after a drop, which resets it
         self._fresh_count = self._fresh_count + 1 if is_fresh else 0
         if self._is_admitted and not is_fresh:
             self.is_flapping = step - self._drop_step <= FLAP_WINDOW_STEPS

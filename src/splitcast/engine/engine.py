@@ -209,11 +209,22 @@ class Engine:
 
     def get_next_step_time(self) -> float:
         """Return the monotonic time of the next `run_steps`. A received frame may lower it."""
-        slot_time = self.clock.get_step_time(self._last_slot + 1, self.exchange.phase)
-        has_slice = self.publisher.origin_slice_count or self.publisher.has_screening_slice
-        has_work = has_slice or self.model.has_waiting_batches
-        renewal_time = 0.0 if has_work else self.publisher.get_renewal_time()
-        return min(slot_time, self.recovery.get_pending_deadline(), renewal_time)
+        return 0.0 if self._has_idle_work() else self._get_due_time()
+
+    def run_idle_work(self, now: Instant) -> bool:
+        """Do one short piece of the work between steps, and return whether there was one.
+
+        It needs no frames, so a driver that calls it first saves a pass over its connections.
+        """
+        if not self._has_idle_work() or now.monotonic >= self._get_due_time():
+            return False
+        if self.publisher.origin_slice_count:
+            self.publisher.prepare_next_origin()
+        elif self.model.has_waiting_batches:
+            self.model.prepare_batches(self.checkpoint.step, PREPARED_BLOCK_COUNT)
+        else:
+            self.publisher.screen_deferred_blocks()
+        return True
 
     def run_steps(self, now: Instant, window: SendWindow | None = None) -> list[PendingStep]:
         """Run the due steps and return what to commit. `window` defaults to no limit."""
@@ -228,7 +239,8 @@ class Engine:
             self.clock.slew_toward(recovery.get_nominal_time(now), now.monotonic)
         step = first_step = self.clock.get_step(now.monotonic, exchange.phase)
         if step <= self._last_slot:
-            self._work_between_steps(now)
+            if not self.run_idle_work(now) and now.monotonic >= self.publisher.get_renewal_time():
+                self.renew_inputs(now)
             return []
         if self._renewed_slot != self._last_slot and self.publisher.may_expire_in_step(
             now.monotonic
@@ -306,16 +318,15 @@ class Engine:
             )
             self.publisher.publish(publication)
 
-    def _work_between_steps(self, now: Instant) -> None:
-        """Do one short piece of the most urgent work."""
-        if now.monotonic >= self.publisher.get_renewal_time():
-            self.renew_inputs(now)
-        elif self.publisher.origin_slice_count:
-            self.publisher.prepare_next_origin()
-        elif self.model.has_waiting_batches:
-            self.model.prepare_batches(self.checkpoint.step, PREPARED_BLOCK_COUNT)
-        elif self.publisher.has_screening_slice:
-            self.publisher.screen_deferred_blocks()
+    def _has_idle_work(self) -> bool:
+        has_slice = self.publisher.origin_slice_count > 0 or self.publisher.has_screening_slice
+        return has_slice or self.model.has_waiting_batches
+
+    def _get_due_time(self) -> float:
+        """Return the monotonic time of the next step, renewal or poll of the recovery."""
+        slot_time = self.clock.get_step_time(self._last_slot + 1, self.exchange.phase)
+        renewal_time = self.publisher.get_renewal_time()
+        return min(slot_time, self.recovery.get_pending_deadline(), renewal_time)
 
     def _configure_exchange(self) -> None:
         neighbor_ids = self.manifest.sites[self.site_id].neighbors

@@ -132,7 +132,7 @@ class Outbox:
                 edge.live = Message(LIVE, 0, origin, incarnation, payload, embedding_id=key)
 
     def offer_gradients(self, step: int, training: TrainingStep) -> None:
-        rows = training.gradient_rows
+        rows, number = training.gradient_rows, get_batch_number(self._parameters, step)
         for edge, embedding, has_gradient in zip(
             self.edges.values(), training.embeddings, training.has_gradient, strict=False
         ):
@@ -141,7 +141,10 @@ class Outbox:
             elif (
                 embedding
                 and 0 <= (lead := step - embedding.step) <= MAX_LEAD
-                and (not embedding.is_shared or self._is_answer_due(edge, step))
+                and (
+                    not embedding.is_shared
+                    or (number not in edge.answered_numbers and _is_answer_due(edge, step))
+                )
             ):
                 if edge.gradients:
                     self._expire_gradients(edge, step)
@@ -223,15 +226,6 @@ class Outbox:
         if frame := self.frames.get(edge.neighbor_id):
             frame.messages.clear()
 
-    def _is_answer_due(self, edge: OutboundEdge, step: int) -> bool:
-        """Return whether the use of a shared batch at `step` gives that batch's one gradient."""
-        cycle, position = divmod(step % SET_LENGTH, CYCLE_LENGTH)
-        return (
-            cycle >= (edge.offset - position) % LIVE_CYCLE_COUNT
-            # A large site trains on an edge in only some cycles, so it cannot await its turn.
-            or step <= edge.untrained_step + 2 * SET_LENGTH
-        ) and get_batch_number(self._parameters, step) not in edge.answered_numbers
-
     def _add_number(self, numbers: set[int], batch_step: int) -> None:
         numbers.add(get_batch_number(self._parameters, batch_step))
         if len(numbers) > 3 * CYCLE_LENGTH:
@@ -307,6 +301,16 @@ class Outbox:
             ):
                 return entry
         return None
+
+
+def _is_answer_due(edge: OutboundEdge, step: int) -> bool:
+    """Return whether the use of a shared batch at `step` may give that batch's one gradient."""
+    cycle, position = divmod(step % SET_LENGTH, CYCLE_LENGTH)
+    return (
+        cycle >= (edge.offset - position) % LIVE_CYCLE_COUNT
+        # A large site trains on an edge in only some cycles, so it cannot await its turn.
+        or step <= edge.untrained_step + 2 * SET_LENGTH
+    )
 
 
 def _get_later_use(batch_step: int, step: int) -> int:

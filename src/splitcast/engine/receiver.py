@@ -19,14 +19,7 @@ from splitcast.protocol.clock import (
     RegionClock,
 )
 from splitcast.protocol.codec import GRADIENT, LIVE, RENEWAL
-from splitcast.protocol.messages import (
-    GRADIENT_ROW_SIZE,
-    MAX_STALENESS,
-    ROW_SIZE,
-    Frame,
-    Message,
-    PeerRecord,
-)
+from splitcast.protocol.messages import MAX_STALENESS, Frame, Message, PeerRecord
 from splitcast.protocol.quantization import has_valid_scales, mask_slots
 from splitcast.schema.instant import Instant
 from splitcast.schema.region_parameters import RegionParameters
@@ -73,11 +66,10 @@ class FrameReceiver:
         sender_step, saved_step = frame.region_time / self._clock.step_period_s, 0
         for message in frame.messages:
             kind, step = message.kind, message.step
-            row_size = GRADIENT_ROW_SIZE if kind is GRADIENT else ROW_SIZE
             if kind is RENEWAL:  # the decoder has replaced every renewal that it could
                 neighbor.lacks_embedding, neighbor.live_message = True, None
                 self._drop_counts["renewal_unknown"] += 1
-            elif message.origin > MAX_ORIGIN or not has_valid_scales(message.payload, row_size):
+            elif message.origin > MAX_ORIGIN or not has_valid_scales(message.payload, kind):
                 self._drop_counts["invalid_values"] += 1
             elif step > newest_step or step - 1 > sender_step:
                 self._drop_counts["future_step"] += 1

@@ -6,8 +6,9 @@ them, and has the weight of all.
 """
 
 from collections import Counter, defaultdict
-from dataclasses import dataclass, field
-from typing import Any, NamedTuple
+from typing import Any
+
+from msgspec import Struct, field
 
 from splitcast.model.site_model import EncodedBatch
 from splitcast.protocol.batch_schedule import (
@@ -20,8 +21,7 @@ from splitcast.protocol.messages import MAX_STALENESS, Message
 from splitcast.schema.region_parameters import RegionParameters
 
 
-@dataclass(slots=True, eq=False)
-class StashEntry:
+class StashEntry(Struct, eq=False):
     step: int  # a step that uses the batch
     origin: int
     batch: EncodedBatch
@@ -31,7 +31,7 @@ class StashEntry:
     awaited: set[str] = field(default_factory=set)  # the neighbors that got it for `step` alone
 
 
-class ReturnedGradients(NamedTuple):
+class ReturnedGradients(Struct, frozen=True):
     step: int  # in which the neighbors computed them
     entry: StashEntry
     weight: int
@@ -110,7 +110,9 @@ class Stash:
     def take_gradients(self, step: int) -> list[ReturnedGradients]:
         """Consume the gradients that apply at `step`."""
         taken = []
-        for key in [key for key in self._gradients if key[0] <= step]:
+        for key in [*self._gradients]:
+            if key[0] > step:
+                continue
             payloads = self._gradients.pop(key)
             if step - key[0] > MAX_STALENESS:
                 self._drop_counts["gradient_stale"] += len(payloads)

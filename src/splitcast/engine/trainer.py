@@ -1,5 +1,7 @@
 """A step's training: aligns neighbor embeddings, applies gradients, and encodes ahead."""
 
+from itertools import repeat
+
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
@@ -16,19 +18,19 @@ from splitcast.protocol.batch_schedule import (
     get_batch_origins,
     get_lookahead_step,
 )
-from splitcast.protocol.messages import BATCH_SIZE, PIPELINE_DEPTH, Message
+from splitcast.protocol.messages import BATCH_SIZE, PIPELINE_DEPTH, ROW_SIZE, Message
 from splitcast.protocol.quantization import (
     GRADIENT_COLUMNS,
     dequantize_rows,
     expand_gradients,
     join_gradients,
-    join_payloads,
     quantize_rows,
 )
 from splitcast.schema.arrays import Booleans, Floats
 from splitcast.schema.region_parameters import RegionParameters
 
 _NO_ROWS, _ALL_ROWS = bytes([False] * BATCH_SIZE), bytes([True] * BATCH_SIZE)
+_NO_PAYLOAD = bytes(BATCH_SIZE * ROW_SIZE)
 
 
 class TrainingStep(Struct, frozen=True):
@@ -139,33 +141,35 @@ class SplitTrainer:
     ) -> tuple[TrainResult, list[tuple[str, int]]]:
         entry = self._stash.entries.get(step) or self._encode_batch(step, origin)
         self._refresh_entry(entry)
-        rows = join_payloads([item.payload if item else None for item in received], BATCH_SIZE)
+        rows, mask = self._join_embeddings(step, entry.origin, received)
         returned = self._stash.take_gradients(step)
         gradients_applied: list[tuple[str, int]] = []
         payloads: list[bytes | None] = []
         for item in returned:
             self._refresh_entry(item.entry)
-            gradients_applied += [(neighbor_id, item.step) for neighbor_id in item.payloads]
+            gradients_applied += zip(item.payloads, repeat(item.step))
             payloads += map(item.payloads.get, self._neighbors)
         embeddings, gradients = _dequantize(rows, join_gradients(payloads))
-        count = len(received)
-        weighted = [
-            (item.entry.batch, gradients[index * count : (index + 1) * count], item.weight)
-            for index, item in enumerate(returned)
-        ]
-        mask = self._align_rows(step, entry.origin, received)
+        weighted, start = [], 0
+        for item in returned:
+            weighted.append((item.entry.batch, gradients[start : start + len(rows)], item.weight))
+            start += len(rows)
         return self._model.train_batch(entry.batch, embeddings, mask, weighted), gradients_applied
 
-    def _align_rows(self, step: int, origin: int, received: list[Message | None]) -> Booleans:
-        """Return [neighbor, row]: whether the neighbor embedded the sample that `origin` gives."""
-        origins = [item.origin if item else None for item in received]
-        masks = {None: _NO_ROWS, origin: _ALL_ROWS}
-        for other in set(origins).difference(masks):
-            assert other is not None
-            sent = get_batch_origins(self._parameters, step, other)
-            masks[other] = (sent == get_batch_origins(self._parameters, step, origin)).tobytes()
-        mask = b"".join([masks[item] for item in origins])
-        return np.ndarray((len(received), BATCH_SIZE), np.bool_, mask)
+    def _join_embeddings(
+        self, step: int, origin: int, received: list[Message | None]
+    ) -> tuple[NDArray[np.int8], Booleans]:
+        """Return the rows by neighbor, and whether each has the sample that `origin` gives."""
+        payloads, masks, masks_by_origin = [], [], {origin: _ALL_ROWS}
+        for item in received:
+            if item and item.origin not in masks_by_origin:
+                sent = get_batch_origins(self._parameters, step, item.origin)
+                is_equal = sent == get_batch_origins(self._parameters, step, origin)
+                masks_by_origin[item.origin] = is_equal.tobytes()
+            payloads.append(item.payload if item else _NO_PAYLOAD)
+            masks.append(masks_by_origin[item.origin] if item else _NO_ROWS)
+        rows = np.ndarray((len(received), BATCH_SIZE, ROW_SIZE), np.int8, b"".join(payloads))
+        return rows, np.ndarray((len(received), BATCH_SIZE), np.bool_, b"".join(masks))
 
     def _encode_batch(self, batch_step: int, origin: int) -> StashEntry:
         batch = self._model.encode_batch(self._history, batch_step, origin)

@@ -19,6 +19,11 @@ from splitcast.protocol.messages import (
 
 # High byte of the bfloat16 2**19. Negative, infinite and NaN scales have a larger high byte.
 MAX_SCALE_HIGH_BYTE = 0x49
+_VALID_HIGH_BYTES = frozenset(range(MAX_SCALE_HIGH_BYTE))
+_HIGH_BYTE_SLICES = [  # by kind
+    slice(size - 1, None, size)
+    for size in (GRADIENT_ROW_SIZE if x is MessageKind.GRADIENT else ROW_SIZE for x in MessageKind)
+]
 MIN_MAGNITUDE = np.float32(1e-20)
 # The bytes of a row that a gradient carries: the learned channels of each slot, and the scale.
 GRADIENT_COLUMNS = np.array(
@@ -90,9 +95,9 @@ def dequantize_message(message: Message) -> NDArray[np.float32]:
     return dequantize_rows(join_payloads([message.payload], len(message.payload) // ROW_SIZE)[0])
 
 
-def has_valid_scales(payload: bytes, row_size: int = ROW_SIZE) -> bool:
+def has_valid_scales(payload: bytes, kind: MessageKind = MessageKind.LIVE_EMBEDDING) -> bool:
     """Test the high byte of each row's scale, which bounds every value of the payload."""
-    return max(payload[row_size - 1 :: row_size]) < MAX_SCALE_HIGH_BYTE
+    return _VALID_HIGH_BYTES.issuperset(payload[_HIGH_BYTE_SLICES[kind]])
 
 
 def create_slot_mask(is_kept: list[bool]) -> bytes:

@@ -28,6 +28,7 @@ SACK_BYTES = 12  # in the acknowledgment of a duplicate
 _get_silence = attrgetter("statistics.silence_s")
 
 
+@lru_cache(maxsize=1024)  # the kernel's times are whole ticks
 def count_retransmissions(timeout_s: float, idle_s: float) -> int:
     """Return how often data that was sent `idle_s` ago may be repeated within LOOKAHEAD_S."""
     timeout_s = max(timeout_s, MIN_RETRANSMISSION_TIMEOUT_S)
@@ -49,12 +50,8 @@ def estimate_retransmitted_bytes(statistics: LinkStatistics) -> int:
 
 def get_window_share(statistics: LinkStatistics) -> float:
     """Return the window that a new byte takes. A long round trip leaves time for fewer copies."""
-    return _compute_window_share(statistics.retransmission_timeout_s)
-
-
-@lru_cache(maxsize=1024)  # the kernel's timeouts are whole ticks
-def _compute_window_share(timeout_s: float) -> float:
-    return max(count_retransmissions(timeout_s, 0.0), 1) / RETRANSMISSION_COUNT
+    count = count_retransmissions(statistics.retransmission_timeout_s, 0.0)
+    return (count or 1) / RETRANSMISSION_COUNT
 
 
 def is_overdue(statistics: LinkStatistics, frame_period_s: float) -> bool:

@@ -15,6 +15,7 @@ with the lower id dials sooner, and its connection is kept if both succeed.
 import math
 import random
 from collections.abc import Callable, Collection
+from operator import attrgetter
 
 from msgspec.structs import replace
 
@@ -53,6 +54,7 @@ MAX_FLIGHT_RETRANSMISSIONS = 5  # within HANDSHAKE_TIMEOUT_S
 MAX_INBOUND_ATTEMPTS = 64
 MAX_FRAMES_PER_STEP = 64
 PROBE_PERIOD_S = 4.0  # between steps that send to silent edges, while that blocks the others
+_get_round_trip = attrgetter("statistics.round_trip_s")
 
 
 class PeerMachine:
@@ -370,7 +372,7 @@ class PeerMachine:
 
     def _get_acknowledgment_delay(self) -> float:
         """Return the seconds after which a sent frame may first make room in the window."""
-        round_trips_s = [item.statistics.round_trip_s for item in self._connections]
+        round_trips_s = map(_get_round_trip, self._connections)
         return min(round_trips_s, default=0.0) + DELAYED_ACKNOWLEDGMENT_S
 
     def _report_duplicates(self, now: Instant) -> None:

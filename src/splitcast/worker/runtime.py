@@ -175,6 +175,8 @@ class SiteRuntime:
     def run_step(self) -> None:
         engine, network = self.engine, self.network
         assert network is not None
+        if engine.run_idle_work(read_instant()):
+            return
         window = network.receive_frames()
         steps = engine.run_steps(read_instant(), window)
         is_slow = bool(steps) and self._commit_steps(steps) > SLOW_COMMIT_FRACTION
