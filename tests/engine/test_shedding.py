@@ -1,6 +1,12 @@
 import pytest
 
-from splitcast.engine.shedding import MAX_RESERVE_COUNT, RANK_COUNT, RESERVE_GROWTH, UpdateShedder
+from splitcast.engine.shedding import (
+    ALLOWANCE_GROWTH,
+    MAX_ALLOWANCE_COUNT,
+    MAX_RESERVE_COUNT,
+    RANK_COUNT,
+    UpdateShedder,
+)
 from splitcast.protocol.messages import MAX_STALENESS, MessageKind
 from tests.support.engine import FIRST
 
@@ -19,7 +25,7 @@ def driver(driver):
 
 
 def earn_reserve(driver):
-    driver.run_steps(round(MAX_RESERVE_COUNT / RESERVE_GROWTH) + 1)
+    driver.run_steps(round(MAX_ALLOWANCE_COUNT / ALLOWANCE_GROWTH) + 1)
 
 
 def run_late_step(driver, lateness_s):
@@ -79,15 +85,29 @@ def test_overrun_site_computes_no_forecast_that_would_expire_unpublished(driver)
     assert modes == ["partial", "local_only", "local_only", "partial"]
 
 
-@pytest.mark.parametrize("latenesses_s", [[0.4] * 3, [0.4] * 10, [0.3, 0.7, 1.2, 0.4]])
-def test_short_burst_costs_no_update(driver, latenesses_s):
+@pytest.mark.parametrize(
+    ("latenesses_s", "expected_count"),
+    [([0.4] * 3, 3), ([0.4] * 14, 4), ([0.3, 0.7, 1.2, 0.7, 0.4, 1.2], 4)],
+)
+def test_each_burst_costs_only_its_first_updates(driver, latenesses_s, expected_count):
     earn_reserve(driver)
-    previous = driver.engine.checkpoint
-    for lateness_s in latenesses_s:
-        run_late_step(driver, lateness_s)
-    driver.run_steps(RANK_COUNT)
-    checkpoint = driver.engine.checkpoint
-    assert checkpoint.update_count - previous.update_count == checkpoint.step - previous.step
+    for _ in range(2):
+        previous = driver.engine.checkpoint
+        for lateness_s in latenesses_s:
+            run_late_step(driver, lateness_s)
+        earn_reserve(driver)
+        checkpoint = driver.engine.checkpoint
+        update_count = checkpoint.update_count - previous.update_count
+        assert checkpoint.step - previous.step - update_count == expected_count
+
+
+def test_burst_postpones_the_preparation_of_batches(driver, monkeypatch):
+    earn_reserve(driver)
+    steps = []
+    monkeypatch.setattr(driver.engine.model, "prepare_batches", lambda step, _: steps.append(step))
+    run_late_step(driver, 0.2)
+    driver.run_steps()
+    assert steps == [driver.step]
 
 
 def test_lasting_overload_spends_the_reserve_and_then_runs_no_missed_slot(driver):
@@ -102,10 +122,10 @@ def test_lasting_overload_spends_the_reserve_and_then_runs_no_missed_slot(driver
 
 
 @pytest.mark.parametrize("cause", ["pause", "clock_jump"])
-def test_reserve_runs_no_slot_that_a_pause_or_a_clock_jump_has_skipped(driver, cause):
+def test_reserve_runs_no_slot_that_a_long_pause_or_a_clock_jump_has_skipped(driver, cause):
     earn_reserve(driver)
     if cause == "pause":
-        driver.advance_time(2.1)
+        driver.advance_time(10)
     else:
         driver.deliver_frame(FIRST, region_time=driver.get_region_time() + 1.1)
     assert len(driver.engine.run_steps(driver.now)) == 1

@@ -248,8 +248,7 @@ class Engine:
             self._renewed_slot = self._last_slot
             self.renew_inputs(now)
             return []  # the driver publishes that, and calls again at once
-        if step > self._last_slot + 1 and self._runs_missed_slots(step, now):
-            first_step = max(self._last_slot + 1, step + 1 - MAX_UNSAVED_STEP_COUNT)
+        slot_count, has_waited_for_disk = step - self._last_slot, self._has_waited_for_disk
         self._last_slot, self._has_waited_for_disk = step, False
         if not recovery.permits_step(step):
             exchange.select_frames(step, now, window, None)
@@ -260,6 +259,8 @@ class Engine:
         self._due_time = self._next_due_time
         self._next_due_time = self.clock.get_step_time(step + 1, exchange.phase)
         self.shedder.record_start(self._get_lateness(now.monotonic))
+        if has_waited_for_disk or self.shedder.keeps_missed_slots():
+            first_step = step + 1 - min(slot_count, MAX_UNSAVED_STEP_COUNT)
         checkpoint, origin, steps = self.checkpoint, self.publisher.get_origin(now.wall), []
         for slot in range(first_step, step + 1):
             recovery.justified_time += self.clock.step_period_s
@@ -299,7 +300,9 @@ class Engine:
             self.publisher.publish(self._confirmed)
             self.serving_publisher, self._confirmed = self.publisher, None
             self.publisher.schedule_slices(self.checkpoint.wall_time)
-            self.model.prepare_batches(self.checkpoint.step, PREPARED_BLOCK_COUNT)
+            # A single block prepares a whole set at once, which a later step can do as well.
+            if not (self.shedder.is_in_burst and len(self.history.blocks) == 1):
+                self.model.prepare_batches(self.checkpoint.step, PREPARED_BLOCK_COUNT)
 
     def abort_steps(self, cause: str) -> None:
         """Return to the last saved step. The gradients that the steps consumed stay consumed."""
@@ -338,15 +341,6 @@ class Engine:
     def _remove_from_forecast(self, neighbor_id: str, now: Instant) -> None:
         for publisher in {self.publisher, self.serving_publisher}:
             publisher.discard_neighbor(neighbor_id, now)
-
-    def _runs_missed_slots(self, step: int, now: Instant) -> bool:
-        """A site in a burst does, unless it was paused for longer or its clock has jumped."""
-        return self._has_waited_for_disk or (
-            self.shedder.has_reserve()
-            and step - self._last_slot <= MAX_UNSAVED_STEP_COUNT
-            and self.options.sheds_updates
-            and now.monotonic - self._next_due_time > self.clock.step_period_s / 2
-        )
 
     def _get_lateness(self, monotonic: float) -> float:
         """Return the step periods since the step was due, without the blocks' expected delay."""

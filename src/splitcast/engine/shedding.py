@@ -24,10 +24,11 @@ PROMPT_STEP_WEIGHT = 1 / 3
 # forecast that has expired.
 EXPIRY_LATENESS = 0.7
 MAX_COUNT_CHANGE = 1.5  # per step, so that an idle site keeps every batch again after 10 steps
-# Steps that are on time earn a reserve, on which the site sheds nothing in this many late slots. So
-# it outlasts a burst, such as an interval's posts, which shedding would hardly shorten.
-MAX_RESERVE_COUNT = 12
-RESERVE_GROWTH = 0.2  # per step
+# Steps that are on time earn a reserve of late slots, on which the site outlasts a burst, such as
+# an interval's posts. It sheds the burst's first updates, which keeps the backlog short, up to its
+# allowance. It makes the others however late they are, since shedding them would gain little.
+MAX_RESERVE_COUNT, RESERVE_GROWTH = 16, 0.2  # the growth is per step
+MAX_ALLOWANCE_COUNT, ALLOWANCE_GROWTH = 4, 0.04  # under the 5% that a site may lose
 
 
 def get_batch_rank(batch_step: int) -> int:
@@ -41,13 +42,12 @@ class UpdateShedder:
     def __init__(self) -> None:
         self.kept_count: float = RANK_COUNT  # of every RANK_COUNT batches
         self.reserve_count = 0.0
+        self.allowance_count: float = MAX_ALLOWANCE_COUNT
+        self.is_in_burst = False  # the newest step has started late, on the reserve
         self.is_forecast_late = False
         self._step_limit = RANK_COUNT  # on `kept_count`, in the current step
         self._start_lateness = 0.0
         self._latenesses = deque([0.0] * BATCH_STRIDE, maxlen=BATCH_STRIDE)
-
-    def has_reserve(self) -> bool:
-        return self.reserve_count >= 1
 
     def is_shedding(self) -> bool:
         return self.kept_count < RANK_COUNT or self._step_limit < RANK_COUNT
@@ -57,21 +57,30 @@ class UpdateShedder:
             get_batch_rank(batch_step) < min(round(self.kept_count), self._step_limit)
         )
 
+    def keeps_missed_slots(self) -> bool:
+        """Return whether a step should also make the updates of the slots that it has missed."""
+        return self.is_in_burst and not self.is_shedding()
+
     def record_start(self, lateness: float) -> None:
         """The lateness of the previous step tells a backlog from a pause of the process."""
         self._start_lateness, previous = lateness, self._latenesses[-1]
         self.is_forecast_late = lateness > EXPIRY_LATENESS and previous > 2 * EXPIRY_LATENESS
-        if lateness <= TARGET_LATENESS / 2 or self.has_reserve():
-            self._step_limit = RANK_COUNT
-        else:
+        is_late, slot_count = lateness > TARGET_LATENESS / 2, 1 + int(lateness)
+        self.is_in_burst = is_late and self.reserve_count >= slot_count
+        self._step_limit = RANK_COUNT
+        if is_late and not self.is_in_burst:
             self._step_limit = 1 if min(lateness, previous) > TARGET_LATENESS else BASE_COUNT
+        elif is_late and self.allowance_count >= slot_count:
+            self.allowance_count -= slot_count
+            self._step_limit = 0
 
     def record_save(self, lateness: float) -> None:
         waiting_lateness = min(lateness, MAX_SAVE_TO_START_RATIO * self._start_lateness)
         self._latenesses.append(lateness := max(waiting_lateness, PROMPT_STEP_WEIGHT * lateness))
         if lateness <= TARGET_LATENESS and not self.is_shedding():
             self.reserve_count = min(self.reserve_count + RESERVE_GROWTH, MAX_RESERVE_COUNT)
-        elif self.has_reserve():
+            self.allowance_count = min(self.allowance_count + ALLOWANCE_GROWTH, MAX_ALLOWANCE_COUNT)
+        elif self.reserve_count >= 1:
             self.reserve_count = max(self.reserve_count - max(self._start_lateness, 1), 0)
         else:
             self._adapt_kept_count()
