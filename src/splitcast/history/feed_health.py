@@ -11,7 +11,7 @@ from splitcast.history.periods import compute_closed_shares, find_period_starts,
 from splitcast.history.reports import ScreeningReport, build_report
 from splitcast.history.ring import NO_ROW
 from splitcast.history.screened_readings import ScreenedReadings
-from splitcast.history.screening.causes import Cause, Causes
+from splitcast.history.screening.causes import CAUSE_NAMES, Cause, Causes
 from splitcast.history.screening.occupancy import find_undecided_columns
 from splitcast.history.screening.rules import STOPPED_EVIDENCE, UNKNOWN_NOISE
 from splitcast.history.screening.shifts import Shift
@@ -28,7 +28,7 @@ MIN_TRAFFIC_SHARE = 1 / 3  # of a detector's low reference at the shift's level,
 # After this time, an undeclared stop of one detector counts as its failure.
 UNDECIDED_ZEROS_S = 6 * HOUR_S
 # A masked reading can make a closure doubtful, but does not end its run of zeros.
-IS_STOP_CAUSE = np.isin(list(Cause), (Cause.DEAD, Cause.CLOSED, Cause.EXCESS, Cause.STUCK))
+IS_STOP_CAUSE = np.isin(list(CAUSE_NAMES), (Cause.DEAD, Cause.CLOSED, Cause.EXCESS, Cause.STUCK))
 
 
 class Disruption(NamedTuple):

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from splitcast.history.screened_readings import ScreenedReadings
-from splitcast.history.screening.causes import FIRST_SUSPECT, Cause
+from splitcast.history.screening.causes import CAUSE_NAMES, FIRST_SUSPECT, Cause
 from splitcast.history.screening.occupancy import compute_undecided_limits
 from splitcast.schema.quantities import Quantity
 from splitcast.schema.time_grid import DAY_S, HOUR_S
@@ -34,13 +34,13 @@ def build_report(readings: ScreenedReadings, origin: int) -> ScreeningReport:
     stop_row = origin // interval_s
     start = stop_row - DAY_S // interval_s
     causes = readings.read_causes(start, stop_row)
-    indices = (causes.ravel() >= int(FIRST_SUSPECT)).nonzero()[0]
+    indices = (causes.ravel() >= FIRST_SUSPECT).nonzero()[0]
     suspects = causes.take(indices)
-    counts = np.bincount(suspects, minlength=len(Cause)).tolist()
+    counts = np.bincount(suspects, minlength=len(CAUSE_NAMES)).tolist()
     wrong_rows = start + indices[suspects == Cause.WRONG_SCALE] // causes.shape[1]
     return ScreeningReport(
         masked_counts={
-            cause.name.lower(): counts[cause] for cause in Cause if cause >= FIRST_SUSPECT
+            name: counts[cause] for cause, name in CAUSE_NAMES.items() if cause >= FIRST_SUSPECT
         },
         scale_factors={
             quantity: math.exp(shift.get_offset())
@@ -94,7 +94,7 @@ def find_suspect_spans(readings: ScreenedReadings, column: int, start: int, end:
     times = (rows[is_present] * interval_s).tolist()
     changes = np.flatnonzero(np.diff(causes.astype(np.int64), prepend=-1, append=-1)).tolist()
     return [
-        Span(times[first], times[stop - 1] + interval_s, Cause(causes[first]).name.lower())
+        Span(times[first], times[stop - 1] + interval_s, CAUSE_NAMES[causes[first]])
         for first, stop in pairwise(changes)
         if causes[first] >= FIRST_SUSPECT
     ]

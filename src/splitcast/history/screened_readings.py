@@ -7,7 +7,7 @@ import numpy as np
 
 from splitcast.history.periods import Period, find_newest_starts, find_period_starts, mark_periods
 from splitcast.history.ring import MISSING_CODE, NO_ROW, Ring
-from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
+from splitcast.history.screening.causes import CAUSE_NAMES, FIRST_SUSPECT, Cause, Causes
 from splitcast.history.screening.rules import ERROR_CODES
 from splitcast.history.screening.screener import BLOCK_SIZE, Screener
 from splitcast.history.screening.shifts import LevelState, Shift
@@ -27,7 +27,7 @@ from splitcast.system.foreground import yield_to_foreground
 
 MAX_COVARIATE = 250.0  # above any speed or occupancy; 255 is a common error code
 MAX_COVARIATE_FLOW = 30_000.0  # above any hourly count, and within the range of float16
-IS_RUN_CAUSE = np.isin(list(Cause), (Cause.STUCK, Cause.DEAD, Cause.CLOSED, Cause.IMPROBABLE))
+IS_RUN_CAUSE = np.isin(list(CAUSE_NAMES), (Cause.STUCK, Cause.DEAD, Cause.CLOSED, Cause.IMPROBABLE))
 PAST_AGE_S = DAY_S // 2  # before the newest reading; a live feed changes no mean that is older
 ONSET_BIN_COUNT = 2  # before the first improbable reading, in which its fault may have begun
 
@@ -333,7 +333,7 @@ class ScreenedReadings:
 
     def _has_causes(self, rows: range) -> bool:
         rings = self.screener.causes, self.screener.speed_causes
-        return any(ring.read_rows(rows).any() for ring in rings)
+        return any(np.count_nonzero(ring.read_rows(rows)) for ring in rings)
 
     def _list_shifts(self, level: LevelState) -> list[Shift]:
         """Return the shifts of level, except one whose readings have stopped while others go on."""

@@ -37,7 +37,7 @@ def predict_block(
 ) -> Prediction:
     """`slots` are from `arrange_slots`. `is_shared`: the neighbors' traffic has shifted too."""
     history = live.reader.history
-    target, has_neighbors = history.parameters.target, any(item.any() for item in slots.values())
+    target, has_neighbors = history.parameters.target, any(map(np.count_nonzero, slots.values()))
     forecasts = {name: parts[name].get_forecast(live, slots[name]) for name in live.quantities}
     speed = congestion = None
     if "speed" in forecasts:

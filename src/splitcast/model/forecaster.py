@@ -65,19 +65,26 @@ class _Received:
 
     def __init__(self, encoding: LiveEncoding, embeddings: Floats, mask: Booleans) -> None:
         self._sent, self.has_neighbors = encoding.embeddings, bool(mask.any())
-        self.slots = {
-            quantity: arrange_slots(embeddings[:, row, None], mask[:, None], row)
-            for row, quantity in enumerate(encoding.live.site.quantities[: embeddings.shape[1]])
-        }
+        self._embeddings, self._mask = embeddings, mask
+        self._quantities = encoding.live.site.quantities[: embeddings.shape[1]]
+        self._slots: dict[Quantity, Floats] = {}
+
+    def get_slots(self, quantity: Quantity) -> Floats:
+        if quantity not in self._slots:
+            row = self._quantities.index(quantity)
+            embeddings = self._embeddings[:, row, None]
+            self._slots[quantity] = arrange_slots(embeddings, self._mask[:, None], row)
+        return self._slots[quantity]
 
     @cached_property
     def shifted_quantities(self) -> set[Quantity]:
         """Those in which the neighbors' traffic has moved like the site's."""
         return {
             quantity
-            for row, (quantity, slots) in enumerate(self.slots.items())
-            if row < self._sent.shape[1]
-            and is_shift_shared(arrange_slots(self._sent[:, row, None], np.True_, row), slots)
+            for row, quantity in enumerate(self._quantities[: self._sent.shape[1]])
+            if is_shift_shared(
+                arrange_slots(self._sent[:, row, None], np.True_, row), self.get_slots(quantity)
+            )
         }
 
 
@@ -167,7 +174,7 @@ class Forecaster:
         neighbors = self._network.layout.block_neighbors[index]
         parts = {name: self.parts[name].blocks[index] for name in live.quantities}
         slots = {
-            name: received.slots[name]
+            name: received.get_slots(name)
             .reshape(-1, SLOT_COUNT, CHANNEL_COUNT)
             .take(neighbors, axis=0)
             .reshape(1, -1, CHANNEL_COUNT)

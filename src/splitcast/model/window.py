@@ -145,8 +145,7 @@ def find_copied_labels(labels: Floats, week_earlier: Floats) -> Booleans:
 
 
 def _read_columns(source: ReadingSource, quantity: Quantity, end_times: Integers) -> Floats:
-    bin_times = end_times.copy()
-    bin_times[:, HOUR_COLUMNS] = 0  # reading one missing row costs less than a concatenation
-    values = source.read_means(bin_times, quantity)
-    values[:, HOUR_COLUMNS] = source.read_hour_means(end_times[:, HOUR_COLUMNS], quantity)
-    return values
+    bin_times = np.concatenate([end_times[:, :NEAR_COUNT], end_times[:, PAST_COUNT:]], 1)
+    bins = source.read_means(bin_times, quantity)
+    hours = source.read_hour_means(end_times[:, HOUR_COLUMNS], quantity)
+    return np.concatenate([bins[:, :NEAR_COUNT], hours, bins[:, NEAR_COUNT:]], 1)

@@ -18,7 +18,7 @@ from splitcast.protocol.clock import compute_phase
 from splitcast.schema.problems import Problem
 from splitcast.storage.readings.changes import run_operations
 from splitcast.storage.readings.store import ReadingStore
-from splitcast.system.tuning import release_free_memory
+from splitcast.system.tuning import HeapTrimmer
 from splitcast.worker.monitors.site_monitor import SiteMonitor
 from splitcast.worker.runtime import SiteRuntime
 from splitcast.worker.worker_backend import WorkerBackend
@@ -48,7 +48,7 @@ class Maintenance:
     ) -> None:
         self._backend, self._runtime = backend, runtime
         self._readings, self._monitor = readings, monitor
-        self._release_time = 0.0
+        self._trimmer, self._release_time = HeapTrimmer(), 0.0
         self._retention_time = time.monotonic() + RETENTION_PERIOD_S
 
     def run_passes(self, failures: dict[str, Problem], after_pass: Callable[[], None]) -> None:
@@ -68,7 +68,7 @@ class Maintenance:
                 after_pass()
                 if (now := time.monotonic()) >= self._release_time:
                     self._release_time = now + MEMORY_RELEASE_PERIOD_S
-                    release_free_memory()
+                    self._trimmer.release_if_grown()
                 self._wait_for_pass(MAX_PERIOD_S if is_serving else MIN_PERIOD_S)
 
     def _wait_for_pass(self, period_s: float) -> None:

@@ -7,6 +7,7 @@ no other rule reads or clears its result.
 Arrays start with an axis of 2: the target, and speed beside another target. Hours are local.
 """
 
+from functools import reduce
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -15,7 +16,14 @@ from numpy.typing import NDArray
 from splitcast.history.ring import Ring
 from splitcast.history.screening.causes import Cause, Causes
 from splitcast.history.screening.reference import HOURS, combine_adjacent_hours
-from splitcast.schema.arrays import Booleans, Floats, Integers, select_columns, sum_runs
+from splitcast.schema.arrays import (
+    Booleans,
+    Floats,
+    Integers,
+    select_columns,
+    sum_runs,
+    zero_missing,
+)
 from splitcast.schema.quantities import Quantity
 from splitcast.schema.time_grid import DAY_S, HOUR_S, TimeGrid
 
@@ -161,9 +169,9 @@ class EnvelopeChecker:
         Declared periods and closed roads count for neither.
         """
         is_present = values >= 0
-        is_followed = (causes == np.uint8(Cause.NONE)) | (causes == np.uint8(Cause.SHIFTED))
-        is_followed |= causes == np.uint8(Cause.IMPROBABLE)  # which is followed after a day
-        is_level = (causes == np.uint8(Cause.EXCESS)) | (causes == np.uint8(Cause.WRONG_SCALE))
+        is_followed = (causes == Cause.NONE) | (causes == Cause.SHIFTED)
+        is_followed |= causes == Cause.IMPROBABLE  # which is followed after a day
+        is_level = (causes == Cause.EXCESS) | (causes == Cause.WRONG_SCALE)
         sums = self._sum_selected(values, is_followed & is_present)
         is_masked = np.zeros(sums.shape[1:], np.bool_)
         if is_level.any():
@@ -177,12 +185,13 @@ class EnvelopeChecker:
     def _sum_selected(self, values: Floats, is_selected: Booleans) -> Floats:
         """Return [2, check, D]: the total and the number of each hour's selected readings."""
         count, shape = self._check_count, (-1, self._hour_rows // self._check_count, len(values.T))
-        parts = [
-            terms.reshape(shape).sum(axis=1, dtype=np.float32)
-            for terms in (np.where(is_selected, values, np.float32(0)), is_selected)
-        ]
-        stop = len(parts[0]) + 1 - count
-        return np.array([np.sum([x[i : stop + i] for i in range(count)], axis=0) for x in parts])
+        terms = np.empty((2, *values.shape), np.float32)
+        terms[1] = is_selected
+        np.multiply(zero_missing(values), terms[1], terms[0])
+        parts = np.add.reduce(terms.reshape(2, *shape), 2)
+        stop = parts.shape[1] + 1 - count
+        sums: Floats = reduce(np.add, [parts[:, index : stop + index] for index in range(count)])
+        return sums
 
     def _get_limits(self, envelope: Envelope) -> tuple[Floats, Floats]:
         """Return the mean [D] that some hour of a day must reach, and the limits [hour, D]."""

@@ -86,7 +86,7 @@ def summarize_day(values: Floats, causes: Causes, speeds: Floats, ceiling: Float
     rows_per_hour = len(values) // HOURS
     ones = np.ones(rows_per_hour, np.float32)
     # A doubted level may be real. The quantiles over the days ignore one that does not recur.
-    causes = causes * (causes != np.uint8(Cause.IMPROBABLE))
+    causes = causes * (causes != Cause.IMPROBABLE)
 
     def sum_hours(terms: Floats | Booleans) -> Floats:
         totals: Floats = ones @ terms.astype(np.float32, copy=False).reshape(HOURS, len(ones), -1)
@@ -227,7 +227,7 @@ def build_reference(
 def interpolate_typical(reference: Reference, hours: Floats, is_count: bool) -> Floats:
     """Return [len(hours), D]: the typical value at fractional hours of the day."""
     # Not across midnight: the other end of this day may be of another day type than its neighbor.
-    positions = np.clip(hours - 0.5, 0, HOURS - 1)
+    positions = np.minimum(np.maximum(hours - 0.5, 0), HOURS - 1)
     earlier = positions.astype(np.int64)
     before, after = reference.typical[earlier], reference.typical[(earlier + 1) % HOURS]
     values: Floats = before + (positions - earlier).astype(np.float32)[:, None] * (after - before)

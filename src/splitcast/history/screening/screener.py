@@ -87,9 +87,9 @@ class Screener:
         self._targets, self._tolerances = readings[target], TOLERANCES[target]
         self._width = width = len(nearby)
         self._rows_per_day = DAY_S // grid.interval_s
-        self.causes = Ring(self._targets.capacity, width, np.uint8, Cause.NONE)
+        self.causes = Ring(self._targets.capacity, width, np.uint8, int(Cause.NONE))
         # Of speeds beside another target. It has one column until there are any.
-        self.speed_causes = Ring(self._targets.capacity, 1, np.uint8, Cause.NONE)
+        self.speed_causes = Ring(self._targets.capacity, 1, np.uint8, int(Cause.NONE))
         self._target = target
         self._target_shifts = ShiftFinder(target, readings, grid.interval_s)
         self._speed_shifts = ShiftFinder("speed", readings, grid.interval_s)
@@ -108,7 +108,7 @@ class Screener:
 
     def add_speed_columns(self) -> None:
         """Call it before the first speeds beside another target are screened."""
-        self.speed_causes = Ring(self._targets.capacity, self._width, np.uint8, Cause.NONE)
+        self.speed_causes = Ring(self._targets.capacity, self._width, np.uint8, int(Cause.NONE))
 
     def screen_from(self, changed_row: int) -> bool:
         """Screen the rows from changed_row on. Return whether earlier ones have changed too."""
@@ -399,14 +399,14 @@ class Screener:
         doubts = self._reliability_checker.check_rows(
             state.doubts or create_doubts(self._width), self._profile[1], rows, self.causes
         )
-        return replace(state, doubts=doubts)
+        return state if doubts is state.doubts else replace(state, doubts=doubts)
 
     def _check_envelope(self, rows: range, state: ScreeningState) -> ScreeningState:
         envelope = self._target_checker.check_rows(state.envelope, rows, self._targets, self.causes)
         if self._has_speeds():
             speeds = self._readings["speed"]
             envelope = self._speed_checker.check_rows(envelope, rows, speeds, self.speed_causes)
-        return replace(state, envelope=envelope)
+        return state if envelope is state.envelope else replace(state, envelope=envelope)
 
     def _screen_rows(self, start: int, stop: int, state: ScreeningState) -> ScreeningState:
         assert state.reference is not None
@@ -625,7 +625,7 @@ class Screener:
                 self._grid.interval_s,
             )
             causes[shifts.is_shifted & (causes == Cause.NONE)] = Cause.SHIFTED
-            np.copyto(causes, np.uint8(Cause.WRONG_SCALE), where=shifts.is_wrong)
+            np.copyto(causes, Cause.WRONG_SCALE, where=shifts.is_wrong)
             self.speed_causes.write_rows(rows, causes)
         shifts, level = self._target_shifts.find_shifts(inputs, state.level)
         return shifts, level, speed_level

@@ -211,7 +211,7 @@ class ShiftFinder:
         samples, row_count = self._measure_levels(inputs), len(inputs.rows)
         levels, upper_levels, counts, volumes, _, has_reference, is_majority = samples
         reading_counts = (inputs.values >= 0).sum(axis=1)
-        is_sample = counts >= reading_counts.clip(1, MIN_DETECTORS)
+        is_sample = counts >= np.minimum(np.maximum(reading_counts, 1), MIN_DETECTORS)
         is_lower = is_majority & (counts >= MIN_DETECTORS) & has_reference
         is_lower &= upper_levels > DEAD_LEVEL
         factors = np.exp(np.minimum(upper_levels, 0), where=is_lower, out=np.ones(row_count))

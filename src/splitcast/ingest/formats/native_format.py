@@ -7,6 +7,7 @@ another key, a local time or an unknown detector. That reader then gets the whol
 
 import re
 from collections.abc import Sequence, Set
+from operator import attrgetter
 from typing import IO, Annotated, NamedTuple
 
 import numpy as np
@@ -24,11 +25,8 @@ CELLS_PER_ROW = 10  # at most, as the JSON reader counts them
 MAX_TIME_COUNT = 16  # fewer than the times of a day, which can show whether they are starts
 # These options change neither the meaning of a column nor the spelling of a cell.
 _NEUTRAL_OPTIONS = {"quantity", "source_interval", "speed_unit", "occupancy_unit"}
-_OTHER_OPTIONS = [
-    (field.name, field.default)
-    for field in structs.fields(SourceDescription)
-    if field.name not in _NEUTRAL_OPTIONS
-]
+_get_other_options = attrgetter(*sorted({*SourceDescription.__struct_fields__} - _NEUTRAL_OPTIONS))
+_OTHER_DEFAULTS = _get_other_options(SourceDescription())
 _TIME_PATTERN = re.compile(r"1\d{9}|\d{4}-\d\d-\d\dT([01]\d|2[0-3]):\d\d:\d\d(Z|\+00:00)", re.ASCII)
 _CSV_HEADER_PATTERN = re.compile(rb"timestamp,detector_id((?:,(?:flow|speed|occupancy)){1,3})\r?\n")
 # A point in a flow may be a thousands separator.
@@ -65,7 +63,7 @@ _FIELD_QUANTITIES: tuple[Quantity, ...] = "flow", "speed", "occupancy"  # of _Re
 def read_native(stream: IO[bytes], context: ReadContext, is_json: bool) -> SampleSet | None:
     """Return None, with `stream` at its start, if the table reader must read it."""
     description = context.description
-    if not context.max_cell_count or any(getattr(description, x) != y for x, y in _OTHER_OPTIONS):
+    if not context.max_cell_count or _get_other_options(description) != _OTHER_DEFAULTS:
         return None
     content = stream.read(MAX_BODY_BYTES + 1)
     stream.seek(0)
