@@ -1,4 +1,5 @@
 import itertools
+import os
 import random
 import time
 from contextlib import closing
@@ -216,3 +217,12 @@ def test_large_post_of_parts_that_an_earlier_release_accepted_can_be_repeated(
             store.apply_operation(replace(operation, rows_digest="", position=0, legacy_position=0))
         assert PostWriter(store.apply_operation, 60).store_post(contents, key, 0).added == 2
         assert get_cells(*store.read_blocks()) == {(0, "a"): 2, (1, "a"): 2}
+
+
+@pytest.mark.parametrize("is_worker", [False, True])
+def test_only_another_process_wakes_the_worker(tmp_path, is_worker):
+    with closing(ReadingStore(tmp_path, 60, exclusive_reads=is_worker)) as store:
+        store.write_block(create_flows({(START, "a"): 1}), imported=False)
+        os.utime(store.environment.directory, (0, 0))
+        store.write_block(create_flows({(START, "b"): 1}), imported=False)
+        assert (store.environment.directory.stat().st_mtime == 0) == is_worker
