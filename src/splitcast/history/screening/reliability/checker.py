@@ -57,7 +57,7 @@ class ReliabilityChecker:
         causes = cause_ring.read_rows(rows)
         quantities: list[Quantity] = [self._target, "flow" if is_speed else "speed", "occupancy"]
         means = np.full((len(numbers), len(quantities), causes.shape[1]), np.nan, np.float32)
-        is_masked = (causes != Cause.NONE) & (causes != Cause.IMPROBABLE)
+        is_masked = (causes != np.uint8(Cause.NONE)) & (causes != np.uint8(Cause.IMPROBABLE))
         for index, quantity in enumerate(quantities):
             if ring := self._readings.get(quantity):
                 values = mask_values(ring.read_rows(rows).astype(np.float32, copy=False), is_masked)
