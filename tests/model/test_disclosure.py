@@ -183,15 +183,23 @@ def test_union_of_low_count_groups_for_one_time_does_not_change_by_one_detector(
     assert get_sent_sets(create_region(flows), NOON)[0] == set(range(12))
 
 
-def test_group_with_a_dead_member_is_merged_with_the_nearest_groups():
+def test_many_groups_with_dead_members_are_merged():
     flows = generate_flows(24)
-    flows[-288:, 0] = np.nan
+    flows[-288:, :12:3] = np.nan
     sets = get_sent_sets(create_region(flows), NOON)
     merged = next(item for item in sets if 1 in item)
-    assert merged == set(range(1, len(merged) + 1))
     assert len(merged) >= MERGED_SIZE_FACTOR * 3
+    assert max(merged) < 15  # it has the nearest groups
     assert all(sets)
-    assert set().union(*sets) == set(range(1, 24))
+    assert set().union(*sets) == set(range(24)) - {0, 3, 6, 9}
+
+
+def test_single_group_with_dead_members_is_withheld_and_changes_no_other():
+    flows = generate_flows(24)
+    expected = {frozenset(item) for item in get_sent_sets(create_region(flows), NOON)}
+    group = next(iter(expected))
+    flows[-288:, sorted(group)[2:]] = np.nan
+    assert set(map(frozenset, get_sent_sets(create_region(flows), NOON))) == expected - {group}
 
 
 def test_pool_is_withheld_until_its_late_member_reports():

@@ -1,7 +1,7 @@
 """Which detectors may contribute to the embeddings and gradients that leave the site.
 
 A slot carries the mean of a pool: a set of working detectors. At one time, pools are disjoint. A
-group with enough working members is its own pool, and any other is merged with the nearest groups.
+group with enough working members is its own pool, and others are merged if they are many.
 A pool is sent with all of its members or not at all, so no late reading gives a second version.
 
 A pool's label is a positive number with its size and a digest of its members. A detector has the
@@ -26,6 +26,9 @@ from splitcast.schema.arrays import Booleans, Floats, Integers
 # A merged pool has at least this multiple of `group_size`, since a neighbor would otherwise learn
 # more than from the slots of the intact groups alone (journal/slots-with-dead-detectors.md).
 MERGED_SIZE_FACTOR = 2
+# Of the groups, which must have too few working members before any is merged. Merging a few would
+# add their detectors to what a neighbor learns, without coarsening the other slots.
+MIN_INCOMPLETE_SHARE = 0.3
 FOLLOWED_GROUP_COUNT = 3  # the nearest ones, whose pool the slot of a dead group may carry
 DIGEST_BITS = 44
 BLOCKED_LABEL = 1  # of a pool of size 0, which is never sent
@@ -134,11 +137,14 @@ class DisclosureRules:
         group_size = self._config.group_size
         pools = [index if count >= group_size else -1 for index, count in enumerate(counts)]
         merged: set[int] = set()
-        for index, count in enumerate(counts):
-            if not count or pools[index] >= 0:
+        incomplete = [index for index, count in enumerate(counts) if 0 < count < group_size]
+        if len(incomplete) < MIN_INCOMPLETE_SHARE * len(counts):
+            return np.array(pools)
+        for index in incomplete:
+            if index in merged:
                 continue
             nearby = [other for other in self._find_nearby_groups(index) if counts[other]]
-            members, total = [index], count
+            members, total = [index], counts[index]
             for other in nearby:
                 if other not in merged:
                     members.append(other)

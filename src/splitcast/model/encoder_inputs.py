@@ -19,6 +19,7 @@ _EXPECTATIONS = slice(ENCODER_FEATURE_COUNT, ENCODER_FEATURE_COUNT + EXPECTATION
 _HAS_READING = slice(_EXPECTATIONS.stop, -2)
 _HAS_PROFILE, _MEAN_COUNT = -2, -1
 _ROW_COUNT = _EXPECTATIONS.stop + 5
+MAX_FAILED_KEY_COUNT = 256
 
 
 class ChunkInputs(NamedTuple):
@@ -56,6 +57,8 @@ class ChunkGatherer:
             cache(partial(layout.find_nearby_groups, index)),
             list(map(hash_name, chain(*groups))),
         )
+        self._low_count = config.low_count
+        self._failed_keys: set[int] = set()  # of the inputs of `_form_pools` that gave no pool
 
     def gather_inputs(
         self, blocks: Mapping[int, Floats], quantity_index: int, origins: Integers, live_origin: int
@@ -81,7 +84,7 @@ class ChunkGatherer:
                 continue
             if free_counts[row] >= self._group_size:
                 is_free = labels[row] <= 0  # an earlier row may have recorded this span
-                added = is_free * self._rules.form_pools(
+                added = is_free * self._form_pools(
                     inputs.has_reading[row], is_working[row] & is_free, mean_counts
                 )
                 span_s = LIVE_SPAN_S if origin == live_origin else PAST_SPAN_S
@@ -100,6 +103,20 @@ class ChunkGatherer:
         pooling = self._rules.compute_pooling(inputs, mean_counts, labels)
         return ChunkInputs(packed[:, :ENCODER_FEATURE_COUNT].copy(), *pooling)
 
+    def _form_pools(
+        self, has_reading: Booleans, is_free: Booleans, mean_counts: Floats
+    ) -> Integers:
+        """Detectors that fit no pool are free in every row, so each failure is computed once."""
+        masks = has_reading & is_free, mean_counts < self._low_count, mean_counts >= self._low_count
+        if (key := hash(tuple(mask.tobytes() for mask in masks))) in self._failed_keys:
+            return np.zeros(len(is_free), np.int64)
+        labels = self._rules.form_pools(has_reading, is_free, mean_counts)
+        if not labels.any():
+            if len(self._failed_keys) == MAX_FAILED_KEY_COUNT:
+                self._failed_keys.clear()
+            self._failed_keys.add(key)
+        return labels
+
     def _predict_pools(
         self, quantity_index: int, origin: int, has_profile: Booleans, mean_counts: Floats
     ) -> Integers:
@@ -113,6 +130,4 @@ class ChunkGatherer:
         )
         if previous.max() > BLOCKED_LABEL:
             return np.where(previous == BLOCKED_LABEL, 0, previous)
-        return self._rules.form_pools(
-            np.ones((3, len(previous)), np.bool_), has_profile, mean_counts
-        )
+        return self._form_pools(np.ones((3, len(previous)), np.bool_), has_profile, mean_counts)
