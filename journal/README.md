@@ -87,6 +87,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [Screening](screening.md)
 - [The history of 20,000 detectors](large-history.md)
 - [Blocks: the model's cost follows the change](blocks.md)
+- [Scattered posts, and the work between a hub's steps](scattered-posts.md)
 - [Following disruptions](disruptions.md)
 - [A frozen envelope, so that no rule can suppress a flag](envelope.md)
 

@@ -1,5 +1,6 @@
 """Measure how long a posted reading takes to reach a site's forecast."""
 
+import sys
 import time
 from collections.abc import Callable
 from datetime import datetime
@@ -58,7 +59,7 @@ def measure_freshness_s(site: Site, interval_s: int, probe: Probe) -> tuple[floa
     with SiteClient(site) as client:
         status, reply = client.send_request(path)
         if status != 200 or reply["forecasts"][detector_id][0] is None:
-            return TIMEOUT_S, TIMEOUT_S
+            return _report_failure(probe, "had no forecast before its post", reply)
         before = reply["forecasts"][detector_id][0]
         level = before / 5 if before > 25 else before + 40
         last_timestamp = int(time.time()) // interval_s * interval_s
@@ -75,14 +76,20 @@ def measure_freshness_s(site: Site, interval_s: int, probe: Probe) -> tuple[floa
         body, post_time = {"readings": build_readings(probe, flows)}, time.monotonic()
         reply = client.send_request("/v1/readings?occupancy_unit=fraction", body)[1]
         if reply.get("accepted") != len(flows):
-            return TIMEOUT_S, TIMEOUT_S
+            return _report_failure(probe, "was not stored", reply)
         start = time.monotonic()
         while time.monotonic() < start + TIMEOUT_S:
             status, reply = client.send_request(path)
             if status == 200 and is_fresh(reply):
-                break
+                return time.monotonic() - start, time.monotonic() - post_time
             time.sleep(0.02)
+        _report_failure(probe, f"did not move from {before} toward {level:g}", reply)
         return time.monotonic() - start, time.monotonic() - post_time
+
+
+def _report_failure(probe: Probe, cause: str, reply: dict) -> tuple[float, float]:
+    print(f"the probe of {probe.detector_id} {cause}: {reply!s:.1000}", file=sys.stderr)
+    return TIMEOUT_S, TIMEOUT_S
 
 
 class ForecastWatch:

@@ -290,7 +290,8 @@ class History:
 
     def get_mean_ring(self, quantity: Quantity) -> Ring:
         """Return the ring of read_means, by the last row of each bin. Do not write to it."""
-        return self._readings.means[quantity]
+        ring = self._readings.means.get(quantity)  # another thread may have replaced the readings
+        return ring or Ring(1, len(self.detector_ids), np.float32)
 
     def get_hour_mean_ring(self) -> Ring:
         """Return the ring of read_hour_means, by the last bin of each hour. Do not write to it."""
