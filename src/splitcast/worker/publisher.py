@@ -1,6 +1,5 @@
 """Writes the worker's state to the record that its server reads."""
 
-import math
 import time
 from collections.abc import Callable
 from operator import attrgetter
@@ -22,7 +21,6 @@ MAX_PUBLICATION_PERIOD_S = 0.75
 # Building the status costs a twentieth of a step. Its counters are published with every step, and
 # the rest when the readings, an error or an edge change, by `expire_status`, and at this period.
 STATUS_PERIOD_S = 10.0
-BURST_PERIOD_S = 3.0  # the shortest in a burst, in which late neighbors change it at every step
 _get_connection_state, _get_terms = attrgetter("state", "error"), attrgetter("terms")
 
 
@@ -40,7 +38,6 @@ class RecordPublisher:
         self._contents: tuple[Parts, Parts] = (), ()
         self._status, self._status_expiry = b"", 0.0
         self._status_key: object = None
-        self._status_time = -math.inf
 
     def expire_status(self) -> None:
         """Any thread may call it."""
@@ -96,10 +93,7 @@ class RecordPublisher:
         )
 
     def _encode_status(self, key: object, now: float) -> bytes:
-        if self._runtime.engine.shedder.is_in_burst and now < self._status_time + BURST_PERIOD_S:
-            return self._status
         if now >= self._status_expiry or key != self._status_key:
-            self._status_time = now
             self._status_key, self._status_expiry = key, now + STATUS_PERIOD_S
             self._status = msgpack.encode(self._build_status())
         return self._status
