@@ -39,7 +39,7 @@ def sample_cpu_ms(groups: list[list[psutil.Process]], wall_time: float) -> np.nd
 @click.option("--cpus", "cpu_count", default=1, help="For the sites. The feed gets the others.")
 @click.option("--region", "region_directory", type=Path, help="To reuse, or to create and keep.")
 @click.option("--base-port", default=20000)
-@click.option("--minutes", "minute_count", default=5)
+@click.option("--minutes", "minute_count", default=8, help="8 minutes are 15 sets of batches.")
 def main(site_count, cpu_count, region_directory, base_port, minute_count):
     cpus = sorted(os.sched_getaffinity(0))
     site_cpus, feed_cpus = cpus[:cpu_count], cpus[cpu_count:] or cpus

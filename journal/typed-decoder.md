@@ -15,5 +15,8 @@ whole body, so there is one source of error messages.
 A bare typed decode takes 0.17 ms. The rest is the shared validation and the building of blocks: about 100 NumPy calls on 50 elements. A second validation for the common case would
 remove them, but would have to repeat every rule, so it was not built. Caching the layout by the keys was rejected, since the layout also depends on the first rows, and it is only a fifth of the cost.
 
+At first it declined every value that is a string. `splitcast feed` spells a flow of 0 as `"0e0"`, so nearly all of its posts at night went to the table reader, which no test noticed,
+since the results are equal. A profile of real sites showed it. The JSON decoder now takes those few literals: 2.7 ms became 1.6 ms in a real site.
+
 `tests/ingest/test_native_format.py` compares both readers on random bodies, with odd cells. In 22,000 bodies they differed in one case: the table reader takes a `detector_id` column whose ids all
 look like dates for a date column, and refuses the post. The decoder accepts it. [The review](bugs/history-review.md) fixed the table reader, and the test now has such an id.
