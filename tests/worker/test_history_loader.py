@@ -93,3 +93,17 @@ def test_import_before_the_first_block_is_loaded_reaches_the_history(store):
     loader.load_changes()
     loader.update_blocks()
     assert loader.history.latest_timestamp == START
+
+
+@pytest.mark.parametrize("is_pending", [False, True])
+def test_a_block_that_awaits_a_long_post_is_not_built_again(store, is_pending):
+    """That would discard its screening state, such as a wrong unit that still lasts."""
+    post_minutes(store, -6 * 1440)
+    loader = HistoryLoader(store, SiteHistory(create_parameters(history_days=2), ("a",)))
+    loader.load_first_blocks()
+    post_minutes(store, *range(-100, 1))
+    if is_pending:
+        loader.read_new_versions()
+    assert not loader._list_unbuilt_blocks()
+    loader.load_changes()
+    assert loader.history.latest_timestamp == CHUNK_START

@@ -548,15 +548,18 @@ class HistoryLoader:
 
     def _list_unbuilt_blocks(self) -> list[History]:
         """Return the blocks that must be built from the store."""
-        # The readings of a block that has been silent for a whole window have expired.
+        # The readings of a block that has been silent for a whole window have expired. One that
+        # awaits a post or its pending readings may only look silent.
         start, end = self._find_times().start - DAY_S, get_loadable_end()
+        is_current = self._store.get_version() == self._loaded_version
         return [
             block
             for block, state in self._states.items()
             if not block.is_loaded
             or block.needs_reload
             or state.is_outdated
-            or not start <= (block.latest_timestamp or start) < end
+            or (block.latest_timestamp or start) >= end
+            or (is_current and not state.pending and (block.latest_timestamp or start) < start)
         ]
 
     def _list_unloaded_blocks(self) -> list[History]:
