@@ -12,6 +12,7 @@ import itertools
 import os
 import pickle
 import re
+import time
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial, reduce
 from operator import add
@@ -46,11 +47,15 @@ def get_result_path(results_directory, release, run):
     return results_directory / f"{release}.{'.'.join(map(str, run))}.totals"
 
 
-def execute_run(data_directory, results_directory, release, run):
-    """Save the error totals by key, on the labels that copy no earlier week, and the CPU time."""
-    # The further conditions of `evaluate` would triple the forecasts, and change no slice here.
+def omit_conditions():
+    """The further conditions of `evaluate` triple the forecasts, and change no slice here."""
     for name in ("feed_late", "feed_outage"):
         del feeds.HIDDEN_S[name]
+
+
+def execute_run(data_directory, results_directory, release, run):
+    """Save the error totals by key, on the labels that copy no earlier week, and the duration."""
+    start_time = time.monotonic()
     scores.COVERAGE_KEYS["dead"] = "coverage_dead"  # which release 0.6.0 lacks
     backtests = load_backtests(data_directory, results_directory, run)
     scorer = scores.Scorer(backtests, [run.variant], omits_repeated=True)
@@ -58,10 +63,13 @@ def execute_run(data_directory, results_directory, release, run):
         scorer.add_forecasts(*result)
     keys = {key for site in scorer.scores.totals[run.variant].values() for key in site}
     totals = {key: scorer.scores.sum_sites(run.variant, key) for key in keys}
-    path, cpu_s = get_result_path(results_directory, release, run), sum(os.times()[:4])
-    path.with_suffix(".tmp").write_bytes(pickle.dumps(totals | {"cpu_s": cpu_s}))
+    path, elapsed_s = (
+        get_result_path(results_directory, release, run),
+        time.monotonic() - start_time,
+    )
+    path.with_suffix(".tmp").write_bytes(pickle.dumps(totals | {"elapsed_s": elapsed_s}))
     path.with_suffix(".tmp").rename(path)
-    click.echo(f"{path.stem}: {cpu_s:.0f} CPU s", err=True)
+    click.echo(f"{path.stem}: {elapsed_s:.0f} s", err=True)
 
 
 def read_totals(results_directory, span, name, release, case, variant, key):
@@ -76,7 +84,7 @@ def describe_mean(read, forecaster, key):
     if not (totals := read(*forecaster, key)):
         return ""
     total = reduce(add, totals.values())
-    if key == "cpu_s":
+    if key == "elapsed_s":
         return f"{total / len(totals):.0f}"
     if key == scores.ONSET_KEY:
         return f"{compute_average_precision(total)[0]:.3f} [{len(totals)}]"
@@ -108,7 +116,7 @@ def format_table(results_directory, span, case):
         )
         for key, (x, y) in itertools.product(SLICES, comparisons)
     }
-    keys = (*SLICES, "coverage_all", "coverage_dead", scores.ONSET_KEY, "cpu_s")
+    keys = (*SLICES, "coverage_all", "coverage_dead", scores.ONSET_KEY, "elapsed_s")
     for key, item in itertools.product(keys, forecasters):
         if case == "faulty" or "dead" not in key:
             rows[f"{key}: {' '.join(item)}"] = partial(describe_mean, forecaster=item, key=key)
@@ -154,3 +162,5 @@ def main(data_directory, results_directory, span, pattern, release, process_coun
 
 if __name__ == "__main__":
     main()
+elif __name__ == "__mp_main__":  # in the process of a run, and in those of its sites
+    omit_conditions()
