@@ -1,4 +1,4 @@
-"""Storms, surges, dead detectors and wrong scales, which the public data hardly has."""
+"""Storms, surges, queues, dead detectors and wrong scales, which the public data hardly has."""
 
 import numpy as np
 
@@ -10,15 +10,50 @@ from splitcast.model.window import (
     Window,
     get_column_offsets,
 )
-from splitcast.schema.arrays import Floats
+from splitcast.schema.arrays import Booleans, Floats
 from splitcast.schema.time_grid import DAY_S, HOUR_S
 
 # Of the rows
 STORM_FRACTION = 0.04
 SCALED_FRACTION = 0.06
-DEAD_FRACTION = 0.4  # of the sites in a row
+DEAD_FRACTION = 0.12  # of the sites in a row
 MAX_DEAD_SHARE = 0.5  # of such a site's detectors
 DEAD_RANGE_S = (600, 28 * DAY_S)
+DEAD_SPAN_RANGE_S = (3 * HOUR_S, 40 * DAY_S)
+DEAD_GROUP_FRACTION = 0.12  # of the spans, which affect a whole group
+
+
+def draw_dead_cells(
+    random: np.random.Generator, shape: tuple[int, int], groups: list[list[int]], interval_s: int
+) -> Booleans:
+    """Return [row, detector], in which spans of hours to weeks cover 10 to 50% of the cells."""
+    is_dead, max_rows = np.zeros(shape, np.bool_), DEAD_SPAN_RANGE_S[1] // interval_s
+    remaining_count = random.uniform(0.1, MAX_DEAD_SHARE) * is_dead.size
+    while remaining_count > 0:
+        start = random.integers(-max_rows, shape[0])
+        stop = start + int(draw_log_uniform(random, *DEAD_SPAN_RANGE_S) / interval_s)
+        group = groups[random.integers(len(groups))]
+        columns = group if random.random() < DEAD_GROUP_FRACTION else random.choice(group)
+        cells = slice(max(start, 0), max(stop, 0)), columns
+        remaining_count -= np.count_nonzero(~is_dead[cells])
+        is_dead[cells] = True
+    return is_dead
+
+
+def add_queue(random: np.random.Generator, window: Window, row: int, distances_m: Floats) -> None:
+    """Lower the speeds of `row` in a growing queue. distances_m [D] is upstream of its head."""
+    ages_s = _compute_ages(window)[:, 0]
+    spans_s = np.full_like(ages_s, window.grid.bin_s)
+    spans_s[HOUR_COLUMNS] = HOUR_S
+    speed_ratio = draw_log_uniform(random, 0.05, 0.5)
+    growth_m_s = random.uniform(1.5, 6) * (1 - speed_ratio)
+    length_m = draw_log_uniform(random, 400, 8000) * (1 - speed_ratio)
+    onset_ages_s = draw_log_uniform(random, 300, 2 * HOUR_S) - distances_m / growth_m_s
+    remaining_s = draw_log_uniform(random, 600, 3 * HOUR_S)
+    shares = np.minimum((onset_ages_s - ages_s) / spans_s, (ages_s + remaining_s) / 900 + 1)
+    factors = 1 - (1 - speed_ratio) * shares.clip(0, 1) * (distances_m <= length_m)
+    window.today[row] *= factors[:PAST_COUNT]
+    window.labels[row] *= factors[LABEL_COLUMNS]
 
 
 def hide_dead_detectors(random: np.random.Generator, window: Window, history_s: Floats) -> None:

@@ -35,8 +35,8 @@ from splitcast.schema.arrays import Floats
 from splitcast.system.tuning import configure_process
 
 EPISODE_POOL_SIZE = 8  # per process
-BATCHES_PER_NEW_EPISODE = 150
-ROW_COUNT = 2  # per batch
+BATCHES_PER_NEW_EPISODE = 100
+ROW_COUNT = 4  # per batch
 GRADIENT_LIMIT = 10.0  # L2 norm per batch
 WARM_UP_STEPS = 300
 REPORT_STEPS = 500
@@ -86,7 +86,7 @@ class SharedState:
 def train_weights(tasks: list[Task], options: TrainingOptions, peers: Peers, output: Path) -> None:
     """Write each of SHIPPED_WEIGHTS to the directory `output`."""
     directory = options.initial_directory
-    initial = _read_weights(directory) if directory else _create_weights(options)
+    initial = read_weights(directory) if directory else _create_weights(options)
     owned = _assign_tensors(initial, peers.count)
     state = SharedState(ParameterLayout({x: initial[x].shape for names in owned for x in names}))
     weights = state.layout.create_views(state.weights)
@@ -102,14 +102,12 @@ def train_weights(tasks: list[Task], options: TrainingOptions, peers: Peers, out
         for _ in _run_updates(state, owned, options, peers):
             if exit_codes := [worker.exitcode for worker in workers if not worker.is_alive()]:
                 raise RuntimeError(f"worker processes exited with statuses {exit_codes}")
-            _save_weights(weights, output)
+            save_weights(weights, output)
     finally:
         for worker in workers:
             worker.kill()
             worker.join()
-    if directory:  # the mean of both keeps what the small batches of fine-tuning would forget
-        weights = {name: (tensor + initial[name]) / 2 for name, tensor in weights.items()}
-    _save_weights(weights, output)
+    save_weights(weights, output)
 
 
 def _run_updates(
@@ -117,7 +115,12 @@ def _run_updates(
 ) -> Iterator[None]:
     """Yield after every report."""
     weights = state.layout.create_views(state.weights)
-    optimizers = {name: TensorOptimizer(name, weights[name]) for name in owned[peers.index]}
+    optimizers = {
+        name: TensorOptimizer(name, weights[name])
+        for name in owned[peers.index]
+        # Fine-tuning keeps the encoder, so that an embedding reveals what it did before.
+        if not (options.initial_directory and ".encoder." in name)
+    }
     spans = list(map(state.layout.get_span, owned))
     own_span = spans[peers.index]
     received = np.zeros((peers.count, own_span.stop - own_span.start), np.float32)
@@ -163,7 +166,7 @@ def _add_gradients(state: SharedState, tasks: list[Task], seed: list[int]) -> No
         if index % BATCHES_PER_NEW_EPISODE == 0:
             episodes = [*episodes[1:], create_episode()]
         episode = episodes[random.integers(len(episodes))]
-        inputs = episode.draw_inputs(ROW_COUNT, TRAINING_LAGS if index % 5 else FORECAST_LAGS)
+        inputs = episode.draw_rows(ROW_COUNT, TRAINING_LAGS if index % 5 else FORECAST_LAGS)
         vectors[0] = state.weights
         scores = [
             compute_episode_gradient(episode, inputs, weights[x], x == "joint", gradients[x])
@@ -192,7 +195,7 @@ def _create_weights(options: TrainingOptions) -> Tensors:
     return weights
 
 
-def _read_weights(directory: Path) -> Tensors:
+def read_weights(directory: Path) -> Tensors:
     """Return the tensors of each of SHIPPED_WEIGHTS, which prefixes their names."""
     return {
         f"{prefix}.{name}": tensor
@@ -211,7 +214,7 @@ def _assign_tensors(tensors: Tensors, machine_count: int) -> list[list[str]]:
     return owned
 
 
-def _save_weights(weights: Tensors, output: Path) -> None:
+def save_weights(weights: Tensors, output: Path) -> None:
     for name in SHIPPED_WEIGHTS:
         tensors = sorted(select_member(weights, name).items())
         np.savez(output / name, **{key: item.astype(np.float16) for key, item in tensors})

@@ -5,12 +5,13 @@ import pytest
 
 from pretraining import episode, motorway, training
 from pretraining.augmentation import find_copies, reorder_rows
+from pretraining.disruptions import add_queue
 from pretraining.episode import Conditions, Episode
 from pretraining.loss import compute_episode_gradient
 from pretraining.networks import read_corpus, write_corpus
 from pretraining.peers import Peers
 from splitcast.model.parameters import load_pretrained_weights
-from splitcast.model.window import TRAINING_LAGS
+from splitcast.model.window import TRAINING_LAGS, read_window
 from tests.support.cluster import reserve_ports
 
 
@@ -45,6 +46,35 @@ def test_pretraining_lowers_the_losses_and_writes_weights_that_a_site_loads(
             training.train_weights([(motorways, "speed", 1)], options, peers, output)
         losses.append(measure_losses(motorways, load_pretrained_weights(str(output / "joint.npz"))))
     assert (losses[1] < 0.95 * losses[0]).all()
+
+
+def test_dead_detectors_keep_their_labels_except_for_the_correlations(motorways, monkeypatch):
+    monkeypatch.setattr(episode, "CORRELATION_ROW_COUNT", 4)
+    monkeypatch.setattr(episode, "hide_dead_detectors", lambda *arguments: None)
+    monkeypatch.setattr(episode.augmentation, "add_gaps", lambda *arguments: None)
+    conditions = Conditions(short_history=0, outage=0, faulty=1, faulty_late=0, queue=0)
+    weights = load_pretrained_weights("joint")
+    region = Episode(np.random.default_rng(2), motorways, "speed", weights, conditions, (2, 12))
+    shares = []
+    for has_faults in (True, False):
+        inputs = region.draw_inputs(64, TRAINING_LAGS, has_faults)
+        is_dead = ~inputs.has_reading.any(axis=1) & inputs.day_priors.any(axis=1)
+        shares.append(inputs.has_label[:, 0][is_dead].mean())
+    assert shares[0] == 1 and shares[1] < 0.2
+
+
+def test_added_queue_reaches_nearer_detectors_first_and_no_others(motorways, monkeypatch):
+    monkeypatch.setattr(episode, "CORRELATION_ROW_COUNT", 4)
+    random, weights = np.random.default_rng(0), load_pretrained_weights("joint")
+    region = Episode(random, motorways, "speed", weights, Conditions(is_augmented=False), (1, 3))
+    region.draw_inputs(50, TRAINING_LAGS)
+    window = read_window(region, "speed", region._origins, TRAINING_LAGS)
+    window.today[:] = window.labels[:] = 100
+    for row in range(50):
+        add_queue(random, window, row, np.array([0, 1000, np.inf]))
+    assert (window.today[:, 0, 0] < 51).all() and (window.today[..., 2] == 100).all()
+    assert (window.today[..., 0] <= window.today[..., 1]).all()
+    assert ((window.today[:, 0, 1] == 100) & (window.labels[:, 0, 1] < 100)).any()
 
 
 def test_each_machine_receives_its_array_from_every_other():
