@@ -6,9 +6,10 @@ import sys
 import time
 import tomllib
 import traceback
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
-from dataclasses import dataclass
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from benchmarks.national_faults import feeds
@@ -36,14 +37,15 @@ from verification.harness.processes import KEY_LOG_FILE, SiteProcesses
 from verification.harness.replica_scenarios import erase_state
 from verification.harness.run import PROBE_RATE
 from verification.harness.volume import Volume
-from verification.load_generator.runner import Workload, generate_load
+from verification.load_generator.runner import RunningLoad, SiteLoad, Workload, generate_load
 from verification.observer import observe_region
 from verification.record import write_region
-from verification.region import Site, list_replicas
+from verification.region import Region, Site, list_replicas
 
 SETTLE_S = 11.0  # without a fault, after every site has recovered
 VOLUME_FREE_BYTES, VOLUME_BYTES_PER_DETECTOR = 512 << 20, 3 << 20  # the images are sparse
 CARD_TIMEOUT_S = 90.0
+FIRST_HUB_PROCESS_INDEX = 100
 
 
 @dataclass(frozen=True)
@@ -73,6 +75,26 @@ def is_recovered(replica: Site) -> bool:
         document = {"readings": [reading | {"flow": 1}]}
         status, _ = client.send_request("/v1/readings?dry_run=true", document)
     return status == 200 and has_all_forecasts(replica)
+
+
+@contextmanager
+def generate_requests(
+    region: Region, workload: Workload, record_directory: Path, loads: list[SiteLoad]
+) -> Iterator[RunningLoad]:
+    """The hub's clients have their own processes, which their reconnections keep busy."""
+    count, processes = workload.get_process_count(), []
+    hub_workload = replace(
+        workload, process_count=math.ceil(count / 4), first_process_index=FIRST_HUB_PROCESS_INDEX
+    )
+    with ExitStack() as stack:
+        for is_hub, part in ((True, hub_workload), (False, workload)):
+            part_loads = [
+                replace(load, weight=load.weight * (bool(site.replicas) == is_hub))
+                for site, load in zip(region.sites, loads, strict=True)
+            ]
+            load = stack.enter_context(generate_load(region, part, record_directory, part_loads))
+            processes += load.processes
+        yield RunningLoad(processes)
 
 
 class NationalRun:
@@ -151,7 +173,7 @@ class NationalRun:
         start = time.time()
         with (
             observe_region(self._region, record, max(1.0, options.site_count / PROBE_RATE)),
-            generate_load(self._region, workload, record, loads) as load,
+            generate_requests(self._region, workload, record, loads) as load,
             run_changes(deployment, self._layout, self._changes, options.site_cpus),
         ):
             self._feed.resume_interrupted_site()

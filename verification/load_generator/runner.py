@@ -44,6 +44,7 @@ class Workload:
     seed: int = 0  # selects the popularity ranking, so all machines of a run need the same one
     start_at: float = 0.0  # Unix time; 0 starts as soon as the connections are open
     name: str = "0"  # distinguishes the generator machines of a run
+    first_process_index: int = 0  # distinguishes the workloads of one machine
 
     def get_process_count(self) -> int:
         default_count = min(math.ceil(self.rate / RATE_PER_PROCESS), MAX_DEFAULT_PROCESS_COUNT)
@@ -185,7 +186,7 @@ def generate_load(
     with ExitStack() as stack:
         processes = []
         for index, process_loads in enumerate(
-            split_site_loads(loads, workload.get_process_count())
+            split_site_loads(loads, workload.get_process_count()), workload.first_process_index
         ):
             process = stack.enter_context(
                 subprocess.Popen(
