@@ -129,13 +129,18 @@ def read_flow(replica, timestamp=START):
 
 
 @pytest.mark.parametrize(
-    ("is_takeover", "is_loaded", "expected_counts"),
-    [(True, False, [0, 1]), (True, True, [1, 1]), (False, False, [1, 1])],
+    ("is_takeover", "is_loaded", "has_new_detectors", "expected_counts"),
+    [
+        (True, False, False, [0, 1]),
+        (True, True, True, [0, 1]),
+        (True, True, False, [1, 1]),
+        (False, False, False, [1, 1]),
+    ],
 )
 def test_loading_successor_keeps_the_inherited_forecast_for_a_while(
-    monkeypatch, is_takeover, is_loaded, expected_counts
+    monkeypatch, is_takeover, is_loaded, has_new_detectors, expected_counts
 ):
-    runtime, start_counts = Mock(network=None), []
+    runtime, start_counts = Mock(network=None, is_preparing_history=has_new_detectors), []
     runtime.loader.history.blocks = [Mock(is_loaded=is_loaded)]
     runtime.engine.recovery.remembered_record.epoch = 0
     role = ReplicaRole(Mock(call_method=lambda _: is_takeover), Mock(), runtime, Mock(), Mock())
@@ -146,6 +151,18 @@ def test_loading_successor_keeps_the_inherited_forecast_for_a_while(
         role.wait_for_training(Mock(), Mock())
         start_counts.append(runtime.start_training.call_count)
     assert start_counts == expected_counts
+
+
+def test_change_of_detectors_makes_no_running_trainer_hand_over():
+    channel, runtime = Mock(), Mock(is_preparing_history=False)
+    runtime.loader.history.blocks = []
+    role = ReplicaRole(channel, Mock(), runtime, Mock(), Mock())
+    role._report_loading()
+    role.epoch, runtime.is_preparing_history = 1, True
+    role._report_loading()
+    role.epoch = 0
+    role._report_loading()
+    assert [call.args[1] for call in channel.send_notification.call_args_list] == [False, True]
 
 
 def test_step_is_saved_only_once_a_majority_has_written_it(trainer, monkeypatch):

@@ -154,9 +154,11 @@ class ReplicaRole(RoleListener):
         return 0, 0.0
 
     def _report_loading(self) -> None:
-        """Only a worker's first history has blocks that are not loaded."""
-        if self._is_loading is not False:
-            is_loading = not all(block.is_loaded for block in self._runtime.loader.history.blocks)
+        """A trainer that has loaded stays so, since no replica has served a later history."""
+        if self._is_loading is not False or not self.epoch:
+            runtime = self._runtime
+            is_loaded = all(block.is_loaded for block in runtime.loader.history.blocks)
+            is_loading = runtime.is_preparing_history or not is_loaded
             if is_loading != self._is_loading:
                 self._is_loading = is_loading
                 self._channel.send_notification(Replica.report_loading, is_loading)

@@ -72,7 +72,7 @@ class Health:
         self.isolated_handover_time = -math.inf  # at which it last handed over for that
         self.start_failure_time = -math.inf  # at which its worker last failed to start an engine
         self.lacks_weights = False  # that the committed settings name
-        self.is_loading = False  # a block of its worker's history is not loaded yet
+        self.is_loading = False  # its worker lacks a block of the current detectors
         self.corruption_time = -math.inf  # at which a store was last known to be corrupt
 
     def observe_worker(self, time: float) -> None:

@@ -121,6 +121,11 @@ class SiteRuntime:
         if self.network:
             self.network.reconfigure(configuration)
 
+    @property
+    def is_preparing_history(self) -> bool:
+        """Whether the engine still has the detectors or links of an earlier configuration."""
+        return self._next_loader is not None
+
     def prepare_history(self, configuration: SiteConfiguration) -> Future[HistoryLoader] | None:
         """Start to load the new history that `configuration` needs, if any, on another thread."""
         settings = _get_history_settings(configuration.manifest, configuration.site_id)
