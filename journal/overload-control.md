@@ -39,6 +39,7 @@ then the forecasts per site and minute. Serving takes 1.9 cores.
   rises steeply near saturation, so every controller on the save alone oscillated.
 - **A step that starts promptly counts a third.** Otherwise an idle site with 5,000 detectors, or with a commit of 160 ms, shed for good.
 - **A reserve outlasts bursts.** On a live region, lateness was back at 0.01 periods 2 s after the posts, while the share needed 3 s more.
+  [late-steps.md](late-steps.md) has the form that replaced it.
 - **An overrun site computes no joint forecast.** It would expire unpublished, and these forecasts took up to 0.8 cores of a backlog.
 - **An expired forecast becomes the fallback,** without a recomputation. An input that would expire before the next step gets one
   renewal pass. That changes nothing under overload; on a link with 0.3 s of delay, 93.5% of neighbors are used against 91.2% in 0.4.0.

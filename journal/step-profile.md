@@ -94,3 +94,33 @@ The gains are estimates from the tables, for a step of 4.4 ms. Together they do 
 6. **Keep the heap of a set's preparation:** 0.1 ms, for 7 MB per site.
 7. **A hub** (23 ms, target 12) has no dominant part either. In one process without sockets or a disk, and with timers, it took 19 ms: the update 5.6, received frames 4.9,
    forecasts 2.7, sent frames 2.4, and batches 1.8. The model's parts alone nearly fill the target. The changes above were not timed there.
+
+## Second round: frames, and the cache
+[late-steps.md](late-steps.md) has the burst, and refutes the first guess above.
+
+**Prefetching gains nothing.** We expected the misses of Python's objects to be most of a cold step. `experiments/late_steps/sitecustomize.py` is a shortened form of a probe that read their cache lines in one
+gather before the step, whose loads overlap. Each worker of 100 on 2 cores drew its variant at every step.
+
+| Lines that are read first | None | 3,971, of code and functions | 6,943, with the instances |
+|---|---|---|---|
+| Median CPU time of 2,100 steps, µs | 3,802 | 3,807 | 3,820 |
+| Of which the gather | | 89 | 138 |
+
+So the cost follows the executed bytecodes, at about 35 ns each. A site with 4 neighbors ran 25,300 per step, of which 3,700 were for each neighbor. A hub's engine and transport run 255,000.
+
+| Change | Bytecodes per step with 4 neighbors: before | After |
+|---|---|---|
+| One `unpack` decodes a frame, with a layout per combination of flags | 1,400 | 1,078 |
+| The receiver's checks, without the clock monitor's empty buckets | 3,226 | 3,082 |
+| Selecting messages, with precomputed slices | 2,345 | 1,785 |
+| Taking and encoding frames | 3,548 | 3,335 |
+| Open connections and duplicates are listed when they change | About 550 | About 270 |
+| The clock slews every 4 s; context managers are classes; the readings' mark is saved when it changes | About 460 | About 70 |
+
+The frames, checkpoints and forecasts of three simulated schedules were bit-identical after the first five changes, apart from one send time per step instead of one per frame.
+Two regions of 50 sites ran at the same time on 2 cores of a busy machine, once for 60 s. The step thread took **3.86 ms per step without all six changes, and 3.69 with them.**
+
+A large site's slices of work between steps no longer read all connections first, which took an estimated 40,000 bytecodes and 300 system calls each at 150 neighbors. That gain was not timed.
+
+**The step is not flat, and the targets are missed.** What remains per neighbor is validation and bookkeeping that the promises need, in pieces of 30 to 260 bytecodes, and 60 µs of TLS and system calls.
+A further large gain needs fewer messages: one training embedding per batch on every edge would remove about a sixth of those bytecodes, and the encoder's forward pass in 7 steps of 8.
