@@ -62,3 +62,17 @@ A new detector still costs 0.12 s to parse, 0.15 s to pickle and 0.08 s to unpic
 ## The hub's worker had a small site's weight
 Under `cluster up`, all 400 workers had nice 19. In a run of be50bbed that saturated its 16 cores, the hub's worker got 0.25 cores of the 0.9 that it needs. A worker's weight now follows its detectors.
 The supervisor's scans of 400 directories took about 0.1 cores at the servers' priority, and now run every 8 s instead of every 2.
+
+## The servers are at nginx's cost when the cores are busy
+The national load has about 6,000 requests/s per core. These are three alternating rounds with 60 training sites on 2 Xeon cores at 20,000 requests/s, with the generator on a third.
+The guess was that the servers' time slice of 0.1 ms lets them interrupt each other in the middle of a request. It made no difference.
+
+| µs per request | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| A slice of 0.1 ms (kept) | 56.1 | 54.3 | 55.7 |
+| 0.6 ms | 55.6 | 55.8 | 55.0 |
+| 3 ms | 55.0 | 56.4 | 54.1 |
+| One nginx per site, with a fixed body | 56.5 | 56.3 | 55.6 |
+
+The cost depends on the host far more than on the code. On two EPYC VMs with 32 MB of L3 cache, the same load's servers took 10.3 and 11.1 of 16 cores, against 7.7 on the Xeon.
+Both runs collapsed, and the second one's vCPUs waited 328 s for the host.
