@@ -35,7 +35,8 @@ class Operator:
     ) -> None:
         self._directory, self._manifest = directory, manifest
         self._hub: Site = next(site for site in region.sites if site.site_id == layout.hub_id)
-        self._editor = DetectorEditor(directory, layout, region, cpus, threading.Event())
+        region_directory = Path(self._hub.directory).parents[1]
+        self._editor = DetectorEditor(region_directory, layout, region, cpus, threading.Event())
         live_ids = layout.list_live_detectors(layout.hub_id)
         self._detector_ids = random.Random(1).sample(live_ids, IMPORTED_DETECTOR_COUNT)
         self._now = int(time.time()) // INTERVAL_S * INTERVAL_S

@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 from numpy.testing import assert_allclose
 
+from splitcast.history import ring as ring_module
 from splitcast.history.baselines import predict_profile
 from splitcast.history.history import History
 from splitcast.schema.readings import ReadingBlock
@@ -108,3 +109,13 @@ def test_large_flow_beside_another_target_is_kept_unless_it_is_an_error_code(tar
     values = {"flow": np.float32([[500, 8000, 4095, 65535, 1e9]]), target: np.ones((1, 5), "f4")}
     history.add_readings(ReadingBlock(np.array([NOON - 300]), history.detector_ids, values))
     assert_allclose(history.read_means(np.array([NOON]), "flow"), [[500, 8000, *3 * [np.nan]]])
+
+
+@pytest.mark.parametrize("denominator", [0, 1])
+def test_ring_finds_the_last_row_of_each_column_across_its_wrap(monkeypatch, denominator):
+    monkeypatch.setattr(ring_module, "SEARCHED_ROW_COUNT", 7)
+    ring, values = ring_module.Ring(40, 5, np.float32, denominator=denominator), np.zeros((40, 5))
+    values[np.arange(40)[:, None] > [39, 20, 2, -1, 30]] = np.nan
+    ring.advance_to(129)
+    ring.write_rows(range(90, 130), values)
+    assert ring.find_last_rows(range(91, 125), np.arange(4)).tolist() == [124, 110, 92, -1]

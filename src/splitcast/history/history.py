@@ -12,7 +12,13 @@ import numpy as np
 from splitcast.history.deferral import DeferredReadings, start_deferral
 from splitcast.history.feed_health import FeedHealth
 from splitcast.history.periods import Period, mark_periods, resolve_annotations
-from splitcast.history.reports import ScreeningReport, Span, find_flag_start, find_suspect_spans
+from splitcast.history.reports import (
+    ScreeningReport,
+    Span,
+    find_flag_start,
+    find_stale_starts,
+    find_suspect_spans,
+)
 from splitcast.history.ring import Ring
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause
@@ -27,7 +33,7 @@ from splitcast.schema.time_grid import DAY_S, TimeGrid
 from splitcast.settings.annotations import Annotation
 
 SHIFT_FLAGS = ("implausible", "undecided", "disrupted")
-READING_FLAGS = ("stale", "stuck", "closed", *SHIFT_FLAGS)
+READING_FLAGS = ("stuck", "closed", *SHIFT_FLAGS)
 WINDOW_SAMPLE_COUNT = 499  # prime, so that the samples cover every time of day
 MIN_SAMPLE_COUNT = 12
 
@@ -380,6 +386,10 @@ class History:
         shift_start = self.get_health(origin).get_shift_start()
         deviation_starts = self.get_health(origin).get_deviation_starts()
         starts: dict[str, dict[str, int]] = {}
+        if stale_ids := flags.get("stale"):  # which may be a third of a large site, for weeks
+            times = find_stale_starts(self._readings, np.array(self.get_columns(stale_ids)), origin)
+            if stale := {x: y for x, y in zip(stale_ids, times.tolist(), strict=True) if y}:
+                starts["stale"] = stale
         for flag in READING_FLAGS:
             for detector_id in flags.get(flag, ()):
                 start = find_flag_start(self._readings, self._columns[detector_id], origin, flag)

@@ -10,6 +10,7 @@ import numpy as np
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.causes import CAUSE_NAMES, FIRST_SUSPECT, Cause
 from splitcast.history.screening.occupancy import compute_undecided_limits
+from splitcast.schema.arrays import Integers
 from splitcast.schema.quantities import Quantity
 from splitcast.schema.time_grid import DAY_S, HOUR_S
 
@@ -51,13 +52,19 @@ def build_report(readings: ScreenedReadings, origin: int) -> ScreeningReport:
     )
 
 
+def find_stale_starts(readings: ScreenedReadings, columns: Integers, origin: int) -> Integers:
+    """Return the end of each column's newest reading before origin, or 0 if it has none."""
+    interval_s, window_stop = readings.grid.interval_s, readings.targets.latest_row + 1
+    rows = range(window_stop - readings.window_rows, min(origin // interval_s, window_stop))
+    return (readings.targets.find_last_rows(rows, columns) + 1) * interval_s
+
+
 def find_flag_start(readings: ScreenedReadings, column: int, origin: int, flag: str) -> int | None:
     """Return the end of the column's newest normal reading before origin.
 
     Without one, it is the time of its oldest reading in the window, or None if it has none.
-    For stale, any reading is normal, and otherwise one without a cause. For stuck it must also
-    differ from the newest one, since not every repetition is masked. For undecided, an occupancy
-    must also be under its limit.
+    A normal reading has no cause. For stuck it must also differ from the newest one, since not
+    every repetition is masked. For undecided, an occupancy must also be under its limit.
     """
     interval_s, window_stop = readings.grid.interval_s, readings.targets.latest_row + 1
     stop, row_count = min(origin // interval_s, window_stop), FIRST_SEARCH_ROWS
@@ -68,8 +75,7 @@ def find_flag_start(readings: ScreenedReadings, column: int, origin: int, flag: 
     while (start := max(stop - row_count, window_stop - readings.window_rows)) < stop:
         values = readings.targets.read_rows(range(start, stop), column)
         is_normal = (values >= 0) & (values != stuck_value)
-        if flag != "stale":
-            is_normal &= readings.read_causes(start, stop, column) == Cause.NONE
+        is_normal &= readings.read_causes(start, stop, column) == Cause.NONE
         reference = readings.screener.state.reference
         if flag == "undecided" and readings.target == "occupancy" and reference:
             hours = np.arange(start, stop) * interval_s % DAY_S // HOUR_S

@@ -11,6 +11,7 @@ from splitcast.schema.arrays import Floats, Integers, mask_values
 
 NO_ROW = np.iinfo(np.int64).max  # later than every row
 MISSING_CODE = np.iinfo(np.uint16).max
+SEARCHED_ROW_COUNT = 4096  # at once
 MIN_COMPARED_ROW_COUNT = 64  # a longer write that changes nothing leaves mapped pages clean
 
 
@@ -67,6 +68,20 @@ class Ring:
             else:
                 stored = self._values.take(indices, axis=0)
         return _decode_values(stored, denominator) if denominator else stored
+
+    def find_last_rows(self, rows: range, columns: Integers) -> Integers:
+        """Return, for each of columns, the last of rows that has a value of 0 or more, or -1."""
+        last_rows = np.full(len(columns), -1)
+        for stop in range(rows.stop, rows.start, -SEARCHED_ROW_COUNT):
+            with self._lock:
+                span = range(max(stop - SEARCHED_ROW_COUNT, rows.start), stop)
+                stored = self._values[self._find_indices(span)]
+                is_present = stored != MISSING_CODE if self._denominator else stored >= 0
+            if (is_found := (last_rows < 0) & np.logical_or.reduce(is_present)[columns]).any():
+                last_rows[is_found] = stop - 1 - is_present[::-1, columns[is_found]].argmax(axis=0)
+            if (last_rows >= 0).all():
+                break
+        return last_rows
 
     def write_rows(self, rows: Integers | range, values: NDArray[Any]) -> None:
         """Store values [len(rows), width]. Rows outside the window are ignored."""

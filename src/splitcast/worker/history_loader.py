@@ -237,8 +237,6 @@ class HistoryLoader:
                 is_complete &= not any(states[source].is_outdated for source in sources)
                 history = derive_block(self._store, new.detector_ids, block, sources)
                 candidates.append(_Candidate(block, history, digests, False, is_complete))
-                with suppress(OSError):  # without digests, a start would compare every chunk
-                    self._states[block].file.save_readings(history, {})
             self._screen_in_processes(candidates)
             self._adopt_candidates(candidates, lambda: None)
         if not all(block.is_loaded for block in blocks):
@@ -463,9 +461,27 @@ class HistoryLoader:
                 self._load_files(ready, self.load_changes)
                 yield
 
+    def _add_missing_chunks(self, candidates: list[_Candidate]) -> None:
+        """Add an import that the candidates lack, so that they are screened only once."""
+        current = read_settled_digests(self._store, self._find_times())
+        day_count = self.history.parameters.history_days
+        digests = {item.history: item.digests for item in candidates}
+        invalid = set()
+        for history, changes in compare_chunks(self._store, day_count, digests, lambda: None):
+            if changes is None:
+                invalid.add(history)
+            else:
+                history.add_unscreened_readings(changes)
+        for item in candidates:
+            item.digests = item.digests if item.history in invalid else current
+
     def _screen_in_processes(self, candidates: list[_Candidate]) -> None:
-        """Replace each saved history by its screened file. The worker's own thread would pause."""
+        """Replace each history by its screened file. The worker's own thread would pause."""
         if candidates and not self._is_read_only:
+            self._add_missing_chunks(candidates)
+            for item in candidates:
+                with suppress(OSError):  # without digests, a start would compare every chunk
+                    self._states[item.block].file.save_readings(item.history, {})
             by_block, site_ids = {x.block: x for x in candidates}, self.history.detector_ids
             polls = run_builder_processes(self._state_directory, site_ids, [*by_block], "screen")
             deque(polls, maxlen=0)
