@@ -22,9 +22,17 @@ of its members. A row sends a pool only if as many detectors with that label are
 - **A step without an update saved no model state.** It now does if the ledger has changed.
 - **A failed commit reloads the weights, but not the ledger.** Cached batches and embeddings already have the new pools, and the next step sends them.
 - **A restore keeps the backup's pools,** since every later state extended them. The exception is the unsent end of the newest span: a site that was started from another backup may have recorded other pools there.
+- **A time without readings** gets the previous hour's pools, or else pools of the detectors with a profile. Without that, a site whose feed is down sent no expectations.
 - **A renamed detector** has no entries under its new id. While the ledger has a detector that is in no chunk, a new one is blocked up to that one's last entry.
 - **A clock that is a year ahead** at a lost site's start would withhold everything for a year. The limit returns to the live origin once that is a day earlier.
 
 ## Checks
 `tests/engine/test_pool_invariant.py` drives the engine through late readings, failures, backfills, corrections, failed commits, restarts, restores, losses, upgrades and changes of the
 manifest, card and settings. It counts every set that was computed before a saved step as sent.
+It fails for each of four planted defects: a failed commit that reloads the ledger, a step without an update that does not save it, a restore that withholds nothing, and a pool that is sent without a member.
+The simulator checks that every step saves the current ledger. On 3 real replicas, none of the 223,848 labels (per detector, quantity and 5 minutes) of a killed trainer differed at its successor.
+
+## Open
+- A correction, or screening that masks an older reading, still gives a time a second value with the same members.
+- A silent rollback of the disk is noticed only if a neighbor answers while the site starts.
+- After the upgrade, the neighbors' correlations are measured on few rows for some days. The cost in error is unmeasured.

@@ -1,6 +1,6 @@
 # Slots with dead detectors, and what differencing reveals
 
-State: experiment. Nothing here is in `src/`. The scripts are in
+State: [merged pools](#shipped-merged-pools) are shipped. The sections before that one are experiments, whose scripts are in
 [experiments/faulty_detectors](experiments/faulty_detectors/) and run on commit d32a44a2, before the packages moved.
 
 ## Problem
@@ -129,10 +129,75 @@ A short run on PEMS04 (14 days, 600 updates, one seed) gives the attacker with t
 
 A reading that is masked after its live message is a second version of that row too. That affects 10 minutes before each masked episode, and is unmeasured.
 
-## Not built: slots that stay live
-The slots and their rules are those of 0.6.0. The cheapest safe design that I see is `merge`, which changes no layout, wire format or clean message:
-1. Pair the groups in `model/edge_layout.py`, so that both of a pair are in one encoder chunk.
-2. Give each hour a set of live detectors. Decide it in a step of the hour before, and save it beside `GroupLedger.state`. It never changes afterwards, not even after a backfill.
-3. In `DisclosureRules.compute_pooling`, a pair with a dead member sends the mean of its live ones in both slots. A slot is zero unless **all** of its set have the newest bins,
-   so a late reading gives no second version. That also removes today's leakage from late readings.
-4. Ship it only if the three new cases leak no more than now. Then try 4 trained slots, which need the same sets, `SLOT_COUNT = 4`, the pooling weights on the wire, and a new pretraining.
+## Shipped: merged pools
+A group with 1 or 2 working members is merged with the nearest groups by road, and [the pool ledger](pool-ledger.md) fixes each time's pools.
+The scripts are in [experiments/pools](experiments/pools/). "Before" is the parent of commit 5617c8d1. Cells are METR-LA / AMSTERDAM / PEMS04, with seed 0 unless stated.
+All runs have the weights that were pretrained on fixed groups.
+
+### An attack that knows the pools
+The three earlier attacks hardly notice changing members: with 35% dead, the one with the known encoder removed 0% of the error. `evaluation/pool_attack.py` is granted the members of every slot,
+and conditions a Gaussian on all versions of 5 consecutive rows. So it also subtracts the pools before and after a change. Leakage is the percentage of the unaided MAE that it removes.
+
+### The size of a merged pool
+Leakage is from `quick_leak.py`, on 2 sites of `faulty`. Error is the percentage below that before, on METR-LA's middle span after 3,000 updates.
+
+| Smallest merged pool | Leakage | Error: all (dead) detectors |
+|---|---|---|
+| Before: no merging | 7.4 / 18.9 / 4.4 | |
+| 3 | 7.3 / **19.7** / **5.9** | 0.69 (1.36), without following |
+| 4 | 6.8 / 16.8 / **5.6** | 0.66 (1.35) |
+| 5 | 6.1 / 15.3 / **4.6** | |
+| 6 | 5.7 / 14.3 / 3.5 | 0.45 (0.90) |
+| 9 | 4.0 / 8.8 / 2.9 | 0.05 (0.30) |
+| 12 | 3.6 / 7.4 / 2.8 | |
+
+- **A merged pool leaks less only because it absorbs intact groups,** and that also costs most of the gain. At equal leakage, live slots are worth far less than their share suggests.
+- **Merging a few groups raised the leakage.** On intact PEMS04, some detectors are missing at night, and merging then gave 10.66 instead of 10.18. Merging from 25% of incomplete groups on gave 10.57, and from 30% on 10.18.
+  With that limit, intact METR-LA and AMSTERDAM have 9.70 (before: 9.68) and 16.57 (16.57), and `faulty` has 5.9 / 14.3 / 3.5. With 15% dead and the limit of 25%, it is 8.7 / 21.3 / 6.8 instead of 9.6 / 22.6 / 8.1.
+- **Following changes neither error nor leakage.** The slot of a dead group carries a nearby pool: METR-LA's error is 3.1853 with that and 3.1855 without. It adds 7 to 14 points to the share of live slots.
+- Merging by the groups' correlation instead of by road gained nothing: 3.1892 against 3.1853 on METR-LA, and 4.4680 against 4.4701 on AMSTERDAM.
+
+### The product's report
+`leakage_report.py` runs `measure_leakage` on 17 days with 300 updates. In the last three cases the attack has 3 rows instead of 5. The merged pools have at least 6 members here.
+Only `10% late` on AMSTERDAM and PEMS04, and the last row, were run with the limit of 30%. The brackets have the readings within 2 rows of a failure or return.
+
+| Case | Before | Merged pools of 6 |
+|---|---|---|
+| `10% late` | 8.95 / 16.13 / 9.85 (9.0 / 14.6 / 10.2) | 8.80 / 16.15 / 9.79 (8.7 / 14.7 / 10.0) |
+| `35% backfilled` | 9.7 / 16.4 / 10.0 (8.8 / 12.9 / 7.6) | 4.2 / 8.6 / 3.6 (1.8 / 5.5 / 2.8) |
+| `35% dead by the hour` | 4.7 / 8.3 / 3.4 (4.0 / 10.6 / 2.8) | 1.9 / 3.8 / 1.3 (1.0 / 5.4 / 1.0) |
+| `35% dead in turns` | 5.2 / 6.4 / 3.3 (3.6 / 2.1 / 1.1) | 3.5 / 5.3 / 2.9 (0.8 / **2.8** / **1.2**) |
+| `35% dead for days` | 7.6 / 10.2 / 3.31 (8.2 / -7.8 / 3.6) | 6.0 / 7.4 / **3.59** (6.6 / **14.7** / 1.8) |
+| ... PEMS04, seeds 1 and 2 | 2.42, 3.86 | **3.30**, 3.11 |
+
+The brackets of `35% dead for days` cover few readings, since each detector changes at most twice.
+
+**Pools of 7 are shipped,** because pools of 6 leak more than before on PEMS04 with `35% dead for days`: 3.33 against 3.20 as a mean of three seeds.
+Pools of 7 have 2.80, **2.56** and 3.00 there, which is 2.79 on average. The other cases were not repeated with 7.
+
+### Error and live slots
+`score.py` makes 3,000 updates and scores 300 origins of the last span, with seed 0. Error is the percentage below that before, for all (dead) detectors under `faulty`.
+`live.py` counts the slots with learned channels at every origin of 4 days.
+
+| | METR-LA | AMSTERDAM | PEMS04 | PEMS08 | Mean |
+|---|---|---|---|---|---|
+| Error, pools of 6 | 0.35 (0.65) | 0.75 (0.67) | -0.27 (-0.67) | 0.18 (0.24) | 0.25 (0.22) |
+| Error, pools of 7 | 0.19 (0.35) | 0.39 (0.20) | -0.30 (-0.77) | 0.19 (0.23) | 0.12 (0.00) |
+| Live slots before, % | 41 | 35 | | | |
+| Live slots, pools of 7 | 93 | 82 | 90 | 95, with 6 | |
+| ... with a member of their own group | 82 | 75 | 84 | 80, with 6 | |
+| Distinct pools per 100 slots | 36 | 26 | 27 | 35, with 6 | |
+
+**The error target is missed, and PEMS04 is worse than before.** The live slots carry no more distinct values than before. A likely cause of PEMS04's loss is that dead groups no longer send their own expectations, which is untested.
+On METR-LA, `local` has 3.3383, `joint` 3.2986 (before: 3.3049), and unrounded slots of single detectors 3.2883. That is 79% of their gain instead of 67%, but 16 such slots are less than sharing all readings.
+On intact AMSTERDAM, which lacks 3% of its readings, withholding incomplete pools costs 0.04%. Pretraining now forms the same pools, and is the next thing to measure.
+
+### Cost
+`cost.py` gives the CPU time of pooling one chunk, on a busy machine, with 35% dead. The first version, in plain NumPy, took twice as long as before, so the arithmetic is compiled.
+
+| | A live row, µs | A batch, µs | A new hour, µs | Ledger after 28 days of failures |
+|---|---|---|---|---|
+| 50 detectors: before; now | 61; 90 | 128; 128 | 83; 510 | 1 KB; 23 KB |
+| 171 blocks, 150 neighbors, 38 chunks: before; now | 246; 289 | 403; 477 | 279; 1,535 | 0.2 MB; 10.7 MB per quantity |
+
+A chunk's array, of at most 0.3 MB per quantity, is saved once an hour. A failure changes the labels of several pools, since the merging is greedy. Keeping the intact pools of the previous hour would shrink the ledger.

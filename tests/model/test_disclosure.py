@@ -188,7 +188,7 @@ def test_many_groups_with_dead_members_are_merged():
     flows[-288:, :12:3] = np.nan
     sets = get_sent_sets(create_region(flows), NOON)
     merged = next(item for item in sets if 1 in item)
-    assert len(merged) >= MERGED_SIZE_FACTOR * 3
+    assert len(merged) > MERGED_SIZE_FACTOR * 3
     assert max(merged) < 15  # it has the nearest groups
     assert all(sets)
     assert set().union(*sets) == set(range(24)) - {0, 3, 6, 9}

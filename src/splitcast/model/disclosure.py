@@ -23,7 +23,7 @@ from splitcast.model.config import ModelConfig
 from splitcast.model.features import Inputs
 from splitcast.schema.arrays import Booleans, Floats, Integers
 
-# A merged pool has at least this multiple of `group_size`, since a neighbor would otherwise learn
+# A merged pool exceeds this multiple of `group_size`, since a neighbor would otherwise learn
 # more than from the slots of the intact groups alone (journal/slots-with-dead-detectors.md).
 MERGED_SIZE_FACTOR = 2
 # Of the groups, which must have too few working members before any is merged. Merging a few would
@@ -148,7 +148,7 @@ class DisclosureRules:
             for other in nearby:
                 if other not in merged:
                     members.append(other)
-                    if (total := total + counts[other]) >= MERGED_SIZE_FACTOR * group_size:
+                    if (total := total + counts[other]) > MERGED_SIZE_FACTOR * group_size:
                         for member in members:
                             pools[member] = index
                         merged.update(members)
