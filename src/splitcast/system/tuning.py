@@ -4,7 +4,6 @@ A C library or kernel without one of these features ignores it.
 """
 
 import ctypes
-import resource
 import sys
 import threading
 from collections.abc import Iterator
@@ -12,7 +11,7 @@ from contextlib import contextmanager
 
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8
 PR_SET_THP_DISABLE = 41
-KEPT_HEAP_SIZE, MAX_UNTRIMMED_BYTES = 1 << 20, 4 << 20
+KEPT_HEAP_SIZE = 1 << 20
 # A thread that waits for the GIL wakes up at the switch interval, and then asks for it. A short one
 # serves it sooner beside a long job, but makes work while the holder itself waits for a CPU.
 SHORT_SWITCH_INTERVAL_S, LONG_SWITCH_INTERVAL_S = 0.0005, 0.025
@@ -37,22 +36,6 @@ def release_free_memory() -> None:
     """Return the heap's free pages to the kernel, except for those of a step's temporaries."""
     if hasattr(_LIBC, "malloc_trim"):
         _LIBC.malloc_trim(KEPT_HEAP_SIZE)
-
-
-class HeapTrimmer:
-    """Releases free memory once the process has touched MAX_UNTRIMMED_BYTES of new pages.
-
-    Each released page that is needed again costs a page fault, so a steady worker releases none.
-    """
-
-    def __init__(self) -> None:
-        self._fault_count = 0
-
-    def release_if_grown(self) -> None:
-        fault_count = resource.getrusage(resource.RUSAGE_SELF).ru_minflt
-        if (fault_count - self._fault_count) * resource.getpagesize() >= MAX_UNTRIMMED_BYTES:
-            self._fault_count = fault_count
-            release_free_memory()
 
 
 class SwitchInterval:

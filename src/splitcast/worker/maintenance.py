@@ -18,7 +18,7 @@ from splitcast.protocol.clock import compute_phase
 from splitcast.schema.problems import Problem
 from splitcast.storage.readings.changes import run_operations
 from splitcast.storage.readings.store import ReadingStore
-from splitcast.system.tuning import HeapTrimmer
+from splitcast.system.tuning import release_free_memory
 from splitcast.worker.monitors.site_monitor import SiteMonitor
 from splitcast.worker.runtime import SiteRuntime
 from splitcast.worker.worker_backend import WorkerBackend
@@ -29,7 +29,7 @@ MAX_PERIOD_S = 10.0  # without a change by another process
 # A region's sites get their posts together, and their new forecasts need the CPUs first.
 MIN_POST_AGE_S = 5.0
 RETENTION_PERIOD_S = 3600
-# Preparing a set of batches leaves 7 MB free in the heap. A release repeats their page faults.
+# Preparing a set of batches leaves about 2 MB free in the heap. A release repeats their page faults.
 MEMORY_RELEASE_PERIOD_S = 5.0
 READING_STORE_FAILED = Problem(
     "reading_store_failed", "critical", "reading store failed", "run `splitcast site doctor`"
@@ -48,7 +48,7 @@ class Maintenance:
     ) -> None:
         self._backend, self._runtime = backend, runtime
         self._readings, self._monitor = readings, monitor
-        self._trimmer, self._release_time = HeapTrimmer(), 0.0
+        self._release_time = 0.0
         self._retention_time = time.monotonic() + RETENTION_PERIOD_S
 
     def run_passes(self, failures: dict[str, Problem], after_pass: Callable[[], None]) -> None:
@@ -68,7 +68,7 @@ class Maintenance:
                 after_pass()
                 if (now := time.monotonic()) >= self._release_time:
                     self._release_time = now + MEMORY_RELEASE_PERIOD_S
-                    self._trimmer.release_if_grown()
+                    release_free_memory()
                 self._wait_for_pass(MAX_PERIOD_S if is_serving else MIN_PERIOD_S)
 
     def _wait_for_pass(self, period_s: float) -> None:
