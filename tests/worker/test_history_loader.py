@@ -107,3 +107,13 @@ def test_a_block_that_awaits_a_long_post_is_not_built_again(store, is_pending):
     assert not loader._list_unbuilt_blocks()
     loader.load_changes()
     assert loader.history.latest_timestamp == CHUNK_START
+
+
+def test_an_old_write_that_a_live_one_overtakes_is_not_taken_for_loaded(store, loader):
+    post_minutes(store, -130)
+    version = store.written_version
+    post_minutes(store, 0)
+    assert loader.load_recent_writes() and not loader.has_version(version)
+    loader.load_changes()
+    post_minutes(store, 1)
+    assert loader.load_recent_writes() and loader.has_version(store.written_version)

@@ -168,6 +168,10 @@ class HistoryLoader:
                 self._locks.changes.release()
             self._locks.recent.release()
 
+    def has_version(self, version: int) -> bool:
+        """Return whether no write up to `version` still needs `load_changes`."""
+        return self._loaded_version >= version
+
     def load_changes(self) -> None:
         """Merge new and corrected readings. A thread that screens old ones takes over others.
 

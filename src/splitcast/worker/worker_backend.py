@@ -105,14 +105,17 @@ class WorkerBackend:
             if result is None:  # replicated commands wait for their round trips concurrently
                 result = self.writer.apply_operation(operation, _JOB_ID.get())
             _JOB_ID.set(0)
+            version = self._readings.written_version
             is_loaded = self._runtime.load_recent_writes()
         finally:
             self._runtime.writing_thread_ids.discard(thread_id)
-        if is_loaded:
-            self.live_write_time = self.live_write_time or time.monotonic()
-        else:
+        if not is_loaded:
             # The loader may be busy with an import, and the readings are durable without it.
             futures.wait([self._loading_thread.submit(self._runtime.load_readings)], LOAD_TIMEOUT_S)
+        # `is_loaded` is true too if a concurrent post has overtaken one that is still missing.
+        if is_loaded and self._runtime.loader.has_version(version):
+            self.live_write_time = self.live_write_time or time.monotonic()
+        else:
             request_maintenance()
         return result
 
