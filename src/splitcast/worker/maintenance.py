@@ -29,7 +29,7 @@ MAX_PERIOD_S = 10.0  # without a change by another process
 # A region's sites get their posts together, and their new forecasts need the CPUs first.
 MIN_POST_AGE_S = 5.0
 RETENTION_PERIOD_S = 3600
-# Preparing a set of batches leaves about 2 MB free in the heap. A release repeats their page faults.
+# Preparing a set of batches leaves 2 MB free in the heap. A release repeats their page faults.
 MEMORY_RELEASE_PERIOD_S = 5.0
 READING_STORE_FAILED = Problem(
     "reading_store_failed", "critical", "reading store failed", "run `splitcast site doctor`"
