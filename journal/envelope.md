@@ -120,3 +120,24 @@ What failed on the way:
 - A fault that a weekend's wider margin accepted was learned, and its flag lapsed every week. A day is now learned only within half the margin.
 - With 3 days of a type before a range applies, a doubling on PEMS08's fifth day, its third workday, was flagged on 19% of the later days. With 2 it is 70%.
 - The rule for distant flows, which flags the second of two swapped detectors, first compared only with the peers. A detector without peers was then doubted on its first weekend.
+- With a range of one day, PEMS04's holiday again flagged a commuter road for good: its second day had a level of 57 for a mean of 109. A day now has no level if the median of its hourly ratios
+  disagrees with the ratio of its totals.
+
+`experiments/shipped_reliability/lasting_levels.py` multiplies every tenth detector of two sites. Each cell has the share of later days that are flagged, before and after this change.
+
+| | PEMS04 | PEMS08 | AMSTERDAM | LUZERN |
+|---|---|---|---|---|
+| Clean | 1.6%, 2.9% | 3.5%, 7.2% | 0.05%, 0.0% | 0.1%, 0.1% |
+| Times 2 from the 5th day | 22%, 100% | 8%, 75% | 38%, 93% | 0%, 61% |
+| Times 0.5 from the 5th day | 0%, 93% | 1%, 40% | 2%, 96% | 2%, 71% |
+| Times 0.5 from the 25th day | 45%, 91% | 56%, 79% | 11%, 100% | 29%, 98% |
+| Times 0.7 from the 25th day | 10%, 50% | 9%, 23% | 0%, 90% | 1%, 38% |
+| Times 1.4 from the 25th day | 12%, 99% | 14%, 73% | 4%, 94% | 0%, 88% |
+
+The plots of the "clean" PeMS detectors that are flagged longest show lasting steps of 20 to 100%. A weekend's range is wider than a workday's, so a factor of 0.7 is often flagged for only a part of each week.
+METR-LA's speeds times 0.8 from the 25th day went from 76% to 90%. Times 0.7 from its third workday they went from 0% to 1.5%, since that is inside the margin of a range of one day.
+
+On the last span of clean data, the daily levels and the reliability network together change no forecast value and no probability of congestion, at 150 origins of each of the four scored networks.
+They widen the mean interval by 16% on PEMS08, 6% on PEMS04, 3% on METR-LA and 0.3% on AMSTERDAM, and raise its coverage by at most 0.7 points.
+
+The rule for distant flows gains little on recorded data (`swaps.py`). Of the hours in which a swap halves a flow or more, it flags 92% instead of 91% on PEMS04, and 58% instead of 38% on LUZERN.

@@ -165,11 +165,64 @@ The experiment did better on `corrupt` because it masked zeros before the rule f
 - A flag after one bin gave false flags on a holiday morning. It now takes half an hour and 3 bins, unless the reading is masked.
 - The first screening of a block takes about 3 times as long, 5 times my estimate. A live minute takes 0.1 to 0.5 ms more (`python -m benchmarks.reliability_cost`, on a busy machine).
   The network is a third of that cost, and the medians over the peers and the site a fifth.
-- GS5, FS7 and FU6 remain. The profile follows a wrong level after about as many days as it had before; FS7 affects a whole site; FU6 is in the rule for closures.
-  For GS5, keep the days of an open episode out of the profile and the envelope.
-- No rule is deleted. The network never sees what they mask, so it was not shown to beat one.
+- The network fixed none of GS5, FS7 and FU6, because its profile follows a wrong level within days. The [daily levels](envelope.md#daily-levels) and two other changes did.
+
+## Longer training, and deleting rules
+Neither was shipped: the weights are unchanged, and no rule is deleted. No GPU started in four attempts, so all of this had about 2 CPUs for 45 minutes, which is about as much training again as the shipped weights had, not ten times.
+Figures are from the cheap protocol with 150 origins, on the middle span and seed 0. Each network was trained once, so differences under 1 point may be chance.
+
+### The floor of `corrupt` is above its target
+
+| Points above clean | METR-LA | AMSTERDAM | PEMS04 | PEMS08 |
+|---|---|---|---|---|
+| Shipped | 6.5 | 8.7 | 11.6 | 15.9 |
+| ... of which at failed zeros that are served as closures | 1.5 | 5.3 | 5.0 | 4.4 |
+| ... at swaps | 2.2 | 1.3 | 2.7 | 4.3 |
+| ... at detectors without an injected fault | 0.5 | 0.4 | 1.0 | 4.0 |
+| With exactly the wrong readings missing | 2.0 | 1.0 | 1.4 | 2.9 |
+
+Of PEMS04's false closures, 69% have at least two other zeros nearby, and 30% one. On AMSTERDAM that is 92% and 2%. The closures of `benchmarks.dirty_feed` send the same, and must be followed.
+So a perfect classifier that spares closures would still be at 6 to 7 on AMSTERDAM, PEMS04 and PEMS08. The experiment's 2 to 10% came from masking those zeros.
+
+### Training
+All networks continue the shipped one, and run without the rule for recurring changes. They have two more inputs that describe yesterday's deviation, and daily work zones as true events.
+
+| Network | METR-LA `corrupt` | `distorted` | PEMS04 `corrupt` | PEMS08 `corrupt` |
+|---|---|---|---|---|
+| Shipped, with that rule | 6.5 | 14.8 | 11.6 | 15.9 |
+| ... without it | 5.9 | | | 15.4 |
+| ... with it, and shown the spikes and excesses | 6.6 | 14.6 | | 15.5 |
+| A: 15,000 more steps, with a work zone per 5 detectors | 7.3 | 19.5 | | 15.0 |
+| B: 7,000 of those, then 4,000 in which it sees all that the rules for single detectors mask | 8.1 | | | 13.8 |
+| C: B, then 5,500 steps with a work zone per 20 detectors; it sees spikes and excesses | 6.4 | 17.7 | 11.1 | 14.1 |
+| C with 1 added to its logit for masking | 5.7 | 13.8 | | 14.6 |
+
+- **The loss of A stayed between 0.11 and 0.14.** It moved more with the episodes than with the steps. Whether the width or the training limits it is still open.
+- **Work zones teach it that an instant drop of speed can be true.** That is why A and B miss more halved speeds.
+- **A spike hides the onset of a swap,** so the two opposite jumps are not seen together. Showing it is the one change that gained on PEMS08's swaps with every network: 4.1 to 3.5 points with the shipped one.
+  Weights that have not seen error codes should not get them, so this waits for new weights.
+- **The last row only trades jams for error.** It masks 1.0% of METR-LA's true congested readings instead of 0.5%, and 0.8% of PEMS08's instead of 0.3%.
+- C follows a daily work zone without the rule, and passes that test. But it loses 3 points on `distorted`, and masks a halved flow half an hour late in another test. So the rule stays.
+- A feature that matches each detector with the best fitting other profile (`profile_matching.patch`, for the features before they were compiled) found half of the missed swaps' cost on PEMS07, at an equal cost in false matches.
+  It found next to none on PEMS03, and was mostly wrong on PEMS-BAY. I stopped its training.
+
+### Each rule off
+These use network B, which was trained on what the rules mask, and on spikes. `rules_off.py` turns a rule off, also under pytest.
+
+| Rule that is off | METR-LA `corrupt` | PEMS08 `corrupt` | tests/history/test_screening.py |
+|---|---|---|---|
+| None | 8.1 | 13.8 | |
+| `spike`, except for error codes | 8.2 | 13.8 | Fails: error codes at a site without history |
+| `excess` | 8.5 | 14.1 | Fails: lasting wrong units |
+| `stuck` | 7.9 | 14.3 | Fails: a constant error value, and a frozen feed |
+| `dead` and closures | 6.7 | 10.1 | Fails: 12 tests of closures and zeros |
+
+The network cannot replace these as it is used, however well it is trained. It needs 3 days of history, judges no occupancy site, masks for at most a day, and hardly masks at a healthy site.
+The rules work in all of those cases. `corrupt` has no spikes, so it says little about that row.
+Without the exemptions for queues and small counts, A at 7,000 steps gains 0.4 points on PEMS08. Without the one for queues, C masks a queue in tests/history/test_reliability.py.
+The exemption for small counts and the limit of 40% of the site were not tried on the benchmarks by themselves.
 
 ### Next
-1. Train 10 times as long, and with a width of 48. From the first network to the final one, METR-LA's `corrupt` fell from 8.8 to 5.6. Several tests of tests/history depend on the weights.
-2. Tell failed zeros from a closure by the neighbors' slots up and down the road. `benchmarks.dirty_feed` would first have to reduce their traffic in its closures.
+1. Apply `learned_recurrence.patch` (`learned_recurrence.npz` is network C), and run `train_on_gpu.py` with widths of 32 and 64. Compare networks at an equal share of masked true jams.
+2. Tell failed zeros from a closure by the neighbors' slots up and down the road. It is the largest part of the error. `benchmarks.dirty_feed` would first have to reduce their traffic in its closures.
 3. Run `evaluate` with `joint,local` on all cases, data sets and seeds, and replace the protocol's figures in the manual.

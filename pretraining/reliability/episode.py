@@ -69,7 +69,6 @@ def build_episode(random: np.random.Generator, network: RoadNetwork, target: Qua
             stretches = random.permutation(stretches)
         own = stretches.ravel()[: random.choice(SITE_SIZES)]
         truth = {name: np.float32(array[:, own]) for name, array in truth.items()}
-        day_numbers = events.add_daily_changes(random, truth, target, hour_rows)
         _add_gaps(random, truth, target, interval_s)
         if np.isfinite(truth[target]).mean() < MIN_PRESENT_SHARE:
             return build_episode(random, network, target)
@@ -79,7 +78,7 @@ def build_episode(random: np.random.Generator, network: RoadNetwork, target: Qua
             random, sent, target, start, interval_s, nearby
         )
         (high,) = compute_quantiles(truth[target][::5], (0.85,))
-        is_protected = is_event[:, own] | (day_numbers > 0)
+        is_protected = is_event[:, own]
         if "speed" in truth:
             (free_speeds,) = compute_quantiles(truth["speed"][::5], (0.85,))
             is_protected |= truth["speed"] < CONGESTED_RATIO * free_speeds
@@ -88,11 +87,9 @@ def build_episode(random: np.random.Generator, network: RoadNetwork, target: Qua
         costs = np.abs(sent[target][rows] - np.where(is_wrong, truth[target][rows], expected))
         weights = is_judged * np.where(is_protected[rows] & ~is_wrong, TRUE_EVENT_WEIGHT, 1)
         is_old = fault_ages[rows] * interval_s > MAX_MASKED_S
-        # A daily change looks like a fault on its first day, and may be flagged on any.
-        weights *= is_wrong | (day_numbers[rows] != 1)
         labels = Labels(
             is_wrong,
-            weights * np.where(is_old, OLD_FAULT_WEIGHT, is_wrong | (day_numbers[rows] == 0)),
+            weights * np.where(is_old, OLD_FAULT_WEIGHT, 1),
             weights * ~is_old * (np.fmin(costs / (high + 1e-6), 1) + 0.02) / 0.1,
         )
     cells = np.concatenate([features, np.stack(labels, 1)], 1, dtype=np.float16)
@@ -189,7 +186,7 @@ def _add_faults(
             elif kind in FACTOR_RANGES and name == target:
                 low, high = FACTOR_RANGES[kind]
                 exact = 0.5 if kind == "half" else 2.0
-                factor = random.choice([exact, draw_log_uniform(random, low, high)])
+                factor = random.choice([exact, exact, draw_log_uniform(random, low, high)])
                 readings = events.scale_readings(readings, factor, name)
             sent[name][rows, columns] = readings
         ages[rows, columns] = np.arange(1, rows.stop - rows.start + 1)[:, None]

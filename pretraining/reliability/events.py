@@ -7,7 +7,7 @@ import numpy as np
 from scipy.ndimage import uniform_filter1d
 
 from pretraining.augmentation import draw_log_uniform
-from splitcast.schema.arrays import Booleans, Floats, Integers
+from splitcast.schema.arrays import Booleans, Floats
 from splitcast.schema.quantities import Quantity
 
 Values = dict[Quantity, Floats]
@@ -63,34 +63,6 @@ def add_lane_changes(random: np.random.Generator, values: Values, hour_rows: flo
         cells = np.s_[rows, first : first + random.choice([1, 1, 3])]
         values["flow"][cells] = np.rint(values["flow"][cells] * factor)
         values["occupancy"][cells] *= factor
-
-
-def add_daily_changes(
-    random: np.random.Generator, values: Values, target: Quantity, hour_rows: float
-) -> Integers:
-    """Add changes at the same hours of consecutive days, such as work zones and their detours.
-
-    Return [row, detector]: the number of the day in its series, from 1, or 0 without a change.
-    """
-    day_numbers = np.zeros(values[target].shape, np.int64)
-    row_count, detector_count = day_numbers.shape
-    for _ in range(random.poisson(detector_count / 5)):
-        first_row, hours = random.integers(row_count), draw_log_uniform(random, 2, 10)
-        first = random.integers(detector_count)
-        columns = slice(first, first + random.choice([1, 1, 3]))
-        is_rise = target == "flow" and random.random() < 0.3
-        factor = draw_log_uniform(random, *((1.4, 2.5) if is_rise else (0.3, 0.7)))
-        exponents = {target: 1, "occupancy": random.integers(2) * (1 if target == "flow" else -1)}
-        variation = random.uniform(0, 0.15)
-        for day in range(random.integers(2, 9)):
-            ends = 24 * day + np.array([0, hours]) + 3 * variation * random.standard_normal(2)
-            cells = slice(*(first_row + ends * hour_rows).clip(0).astype(int)), columns
-            day_factor = factor * random.lognormal(0, variation)
-            for name in exponents.keys() & values.keys():
-                scale = day_factor ** exponents[name]
-                values[name][cells] = scale_readings(values[name][cells], scale, name)
-            day_numbers[cells] = day + 1
-    return day_numbers
 
 
 def add_traffic_events(random: np.random.Generator, values: Values, hour_rows: float) -> Booleans:

@@ -39,6 +39,15 @@ def test_holidays_a_season_and_a_detector_with_quiet_weekends_are_not_flagged():
     assert feed.compute_flagged_share(MONDAY, 20 * HOUR_S) == 0
 
 
+def test_commuter_road_of_a_site_that_begins_on_a_holiday_is_not_flagged():
+    feed = Feed(MONDAY, MONDAY + 12 * DAY_S, 8, interval_s=900)
+    hours = feed.times % DAY_S // HOUR_S
+    feed.flow[(feed.times > MONDAY + DAY_S) & (hours >= 6) & (hours < 12), 0] *= 2
+    feed.flow[(feed.times < MONDAY + DAY_S) & (hours >= 6) & (hours < 12), 0] //= 1.2
+    feed.flow[(hours < 6) | (hours >= 12), 0] //= 8
+    assert feed.compute_flags() == {}
+
+
 @pytest.mark.parametrize("remedy", ["repair", "confirmation"])
 def test_repair_or_confirmation_ends_the_flag(remedy):
     road = Road(900, day_count=14)

@@ -24,6 +24,7 @@ MIN_RANGE_DAYS, MAX_RANGE_DAYS = 2, 11  # of a day type, after which its range a
 MIN_OUTSIDE_DAYS = 2  # in a row, for a flag
 FLAG_END_S = 2 * DAY_S + HOUR_S  # after a flagged day's start; the next day is checked before then
 MIN_HOUR_COUNT = 8  # with readings, for a daily level
+MAX_SHAPE_ERROR = 0.2  # between the logarithms of the median ratio and of the ratio of the totals
 MIN_HOURLY_FLOW = 30  # typical vehicles, for an hour to count
 
 
@@ -34,12 +35,15 @@ def compute_daily_levels(
     """Return the levels of a day's hourly means [2, hour, D]. reference is that of the day.
 
     The median over the hours ignores a jam or a closure. The typical values fill missing hours.
+    A day whose course is unlike theirs, as after a first day that was a holiday, has no level.
     """
     typical = np.stack(np.broadcast_arrays(reference.typical, reference.free_speed))
     ratios = np.where(means > 0, means / replace_nan(typical, means), np.float32(np.nan))
     ratios[0, typical[0] * rows_per_hour <= MIN_HOURLY_FLOW * (target == "flow")] = np.nan
     (medians,) = compute_quantiles(ratios.swapaxes(0, 1), (0.5,))
     medians[(ratios > 0).sum(axis=1) < MIN_HOUR_COUNT] = np.nan
+    totals = [np.where(ratios > 0, item, 0).sum(axis=1) for item in (means, typical)]
+    medians[np.abs(np.log(medians * totals[1] / totals[0])) > MAX_SHAPE_ERROR] = np.nan
     levels: Floats = np.log(medians * average_present(typical.swapaxes(0, 1)))
     return levels
 
@@ -51,6 +55,7 @@ def check_daily_levels(
     start_time: int,
     day_type: int,
     is_doubted: Booleans,
+    has_readings: Booleans,
 ) -> Envelope:
     """Return envelope after the day from start_time. It learns the levels that are not in doubt."""
     ranges, day_counts = envelope.level_ranges.copy(), envelope.level_day_counts.copy()
@@ -68,7 +73,7 @@ def check_daily_levels(
     is_continued = (is_doubted | (envelope.outside_day_counts > 0)) & has_ranges.any(axis=1)
     is_outside = has_level & np.where(has_ranges[:, day_type], ~is_inside, is_continued)
     outside_counts = (envelope.outside_day_counts + is_outside) * (is_outside | ~has_level)
-    is_flagged = is_outside & (outside_counts >= MIN_OUTSIDE_DAYS)
+    is_flagged = has_readings & (outside_counts >= MIN_OUTSIDE_DAYS)
     is_new = is_flagged & (envelope.deviation_ends < start_time + DAY_S)
     first_times = start_time - (outside_counts - 1) * DAY_S
     is_learned = has_level & ~(is_outside | is_doubted) & (envelope.deviation_ends <= start_time)

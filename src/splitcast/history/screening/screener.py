@@ -353,8 +353,15 @@ class Screener:
             hour_rows = self._rows_per_day // HOURS
             levels = compute_daily_levels(means, state.reference, self._target, hour_rows)
             is_weekend = grid.get_weekdays(grid.convert_to_local(noon) // DAY_S)[0] >= SATURDAY
+            has_readings = np.asarray((means >= 0).any(axis=1))
             envelope = check_daily_levels(
-                envelope, levels, self._target, start_time, int(is_weekend), is_doubted
+                envelope,
+                levels,
+                self._target,
+                start_time,
+                int(is_weekend),
+                is_doubted,
+                has_readings,
             )
         means = np.where(is_doubted[:, None], np.float32(np.nan), means)
         hour_offset = grid.get_local_hours(noon + DAY_S)[0] - HOURS // 2

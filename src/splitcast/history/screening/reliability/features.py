@@ -165,9 +165,6 @@ def _trace_description(
         zeros + 3 * np.sqrt(np.fmax(sizes, 0).sum(axis=1, keepdims=True) / present_counts),
         (2 * correlations * (peer_residuals == peer_residuals))[:, described],
         *_describe_swaps(logs, jumps, hours.noise, offset),
-        2 * np.tanh(2 * hours.yesterday),
-        # 2 if the residual equals yesterday's, and 0 if their difference is as large as that
-        np.fmax(2 - 2 * np.abs(residuals - hours.yesterday) / (np.abs(hours.yesterday) + 0.02), 0),
     ]
     features = _zero_nan(_stack_rows([_compute_arcsinh(_stack_rows(scaled)), *unscaled]))
     assert features.shape[1] == FEATURE_COUNT

@@ -14,7 +14,7 @@ import numpy as np
 from splitcast.release import read_package_file
 from splitcast.schema.arrays import Floats
 
-FEATURE_COUNT = 63
+FEATURE_COUNT = 61
 WIDTH, LAYER_COUNT = 32, 2
 # The logit that a reading is wrong, and the logit that masking it costs less than following it
 FAULT_OUTPUT, MASK_OUTPUT = 0, 1
