@@ -3,7 +3,7 @@
 ## Problem
 An update replayed about 180 NumPy calls, and with cold caches each cost several times its arithmetic ([update-cost.md](update-cost.md)).
 Rewrites of those calls were exhausted ([step-profile.md](step-profile.md)). We aimed to cut the model's share of a step from 1.8 to 0.8 ms, or by 55%.
-**That is missed:** it fell by 30%. A large site's update takes half the time.
+**That is missed:** it fell by 26 to 30%. A large site's update takes half the time.
 
 ## Design
 | Option | Decision |
@@ -37,8 +37,11 @@ Figures are µs of thread CPU time per step, and comparable only within a row. E
 | A workspace per thread, so that a call can release the GIL | All | 1,632 | 1,627 |
 | Prepare 4 batches at once instead of 8, which halves a burst of 20 ms and lowers the peak memory by 4 MB | Batches, in two runs | 361, 398 | 382, 420 |
 | All but the last of these, and compiled features, in two runs | All | 2,294, 2,162 | 1,594, 1,533 |
+| All of these, with the other changes of the model up to the pools of detectors, in three runs | All | 1,988, 2,125, 2,161 | 1,447, 1,575, 1,588 |
+| | Batches | 293, 294, 325 | 311, 339, 348 |
 
-We expected the optimizers to gain at once. They did not, since their time was in rounding, replaying, copying and hashing the weights, and not in Adam.
+So a small site's batches are no cheaper than before. We expected the optimizers to gain from the first change.
+They did not, since their time was in rounding, replaying, copying and hashing the weights, and not in Adam.
 
 With warm caches, the member's pass took 275 µs in the first version. A loop that transposes in tiles brought it to 199, which also made a rule for swapping a product's factors unnecessary.
 
@@ -65,11 +68,13 @@ Sums are added in another order, and `exp`, `tanh` and `log` are within four rou
 The attention's backward pass now repeats its forward pass, with weights that are up to 16 updates newer.
 `experiments/generated_loops/backtest_errors.py` ran the joint backtest on the middle span, with the first 2 of the `interleaved` sites and seed 1. The limits are 0.1% overall, and 0.3% in outages.
 
-| Mean absolute error: overall / in outages | PEMS08 | METR-LA |
-|---|---|---|
-| Before (4444bc7d) | 12.941 / 16.843 | 2.7666 / 3.4688 |
-| The loops (1fc95072) | 12.942 / 16.838 | 2.7664 / 3.4731 |
-| Also the second change, and compiled features and forecasts (13b80a79) | 12.945 / 16.880 | |
+| Mean absolute error: overall / in outages | PEMS08 | METR-LA | PEMS04 |
+|---|---|---|---|
+| Before (4444bc7d) | 12.941 / 16.843 | 2.7666 / 3.4688 | 18.499 / 20.885 |
+| The loops (1fc95072) | 12.942 / 16.838 | 2.7664 / 3.4731 | 18.500 / 20.891 |
+| Also one call per optimizer, and compiled features and forecasts (13b80a79) | 12.945 / 16.880 | 2.7671 / 3.4693 | 18.499 / 20.884 |
+
+The largest changes are 0.03% overall and 0.22% in outages. One seed does not resolve the latter ([step-record.md](step-record.md)).
 
 ## Faults that tests and reviews found
 - The property test on random programs found that `take` read its input from the buffer for broadcasts.
