@@ -3,8 +3,8 @@
 import numpy as np
 
 from pretraining.episode import Episode, Example
+from splitcast.compiler.autodiff import Tape, compute_gradients, get_value
 from splitcast.model import network
-from splitcast.model.compiler.autodiff import Tape, compute_gradients, get_value
 from splitcast.model.config import ModelConfig
 from splitcast.model.features import Inputs
 from splitcast.model.parameters import MEMBERS, Tensors, select_member

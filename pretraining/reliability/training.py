@@ -18,9 +18,9 @@ from pretraining.optimizer import TensorOptimizer
 from pretraining.reliability.episode import Labels, build_episode
 from pretraining.tasks import Task
 from pretraining.training import SharedState
+from splitcast.compiler.autodiff import Tape, compute_gradients, get_value
 from splitcast.history.screening.reliability import network
 from splitcast.history.screening.reliability.checker import JUDGED_TARGETS
-from splitcast.model.compiler.autodiff import Tape, compute_gradients, get_value
 from splitcast.model.network import compute_probabilities
 from splitcast.model.parameters import ParameterLayout, Tensors
 from splitcast.schema.arrays import Floats

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
+from splitcast.compiler.autodiff import Tape, compute_gradients
 from splitcast.model import network, online_member
-from splitcast.model.compiler.autodiff import Tape, compute_gradients
 from splitcast.model.config import ModelConfig
 from splitcast.model.correlations import build_pairs
 from splitcast.model.edge_layout import SLOT_COUNT

@@ -21,7 +21,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.model.compiler.autodiff import get_value, scale_gradient
+from splitcast.compiler.autodiff import get_value, scale_gradient
 from splitcast.model.features import (
     BASIS_COUNT,
     DAY_FEATURE_COUNT,

@@ -5,10 +5,10 @@ from functools import partial
 
 import numpy as np
 
+from splitcast.compiler.autodiff import Tape, add_gradients
 from splitcast.compiler.executor import CompiledFunction
 from splitcast.model import network
 from splitcast.model.batches import Batch
-from splitcast.model.compiler.autodiff import Tape, add_gradients
 from splitcast.model.edge_layout import SLOT_COUNT
 from splitcast.model.features import ENCODER_FEATURE_COUNT
 from splitcast.model.network import LIVE_CHANNEL_COUNT

@@ -4,10 +4,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from splitcast.compiler.autodiff import Tape, add_gradients, get_value
 from splitcast.compiler.executor import CompiledFunction
 from splitcast.model import network
 from splitcast.model.batches import BlockBatch
-from splitcast.model.compiler.autodiff import Tape, add_gradients, get_value
 from splitcast.model.network import LIVE_CHANNEL_COUNT, Attention, MemberInputs, Pairs, Slots
 from splitcast.model.parameters import ParameterLayout, Tensors, select_member
 from splitcast.model.split_network import arrange_slots, pack_live_channels

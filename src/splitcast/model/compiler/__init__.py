@@ -1,1 +1,0 @@
-"""`autodiff` derives the backward pass of the network's NumPy code."""
