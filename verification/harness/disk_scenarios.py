@@ -24,6 +24,7 @@ from verification.signals import set_site_limit
 PAGE_SIZE = 4096
 DAY_S = 86400
 MAX_BACKFILL_DAYS = 40
+START_TIMEOUT_S = 120.0
 
 
 def get_state_directory(site: Site) -> Path:
@@ -43,7 +44,10 @@ def revert_state(site: Site) -> None:
 
 
 def start_without_neighbors(deployment: Deployment, sites: list[Site], duration_s: float) -> None:
-    """Start sites that must catch up, and cut them off from all others for duration_s."""
+    """Start sites that must catch up, and cut them off from all others for duration_s.
+
+    A site that has not answered by then misses a time limit, and stays cut off until it does.
+    """
     statuses = {site.site_id: [] for site in sites}
 
     def poll_sites() -> bool:
@@ -51,13 +55,23 @@ def start_without_neighbors(deployment: Deployment, sites: list[Site], duration_
             statuses[site.site_id].append(request_forecast(site)[0])
         return False
 
+    def have_answered() -> bool:
+        poll_sites()
+        return all(codes[-1] == 503 or 200 in codes for codes in statuses.values())
+
     with deployment.network.partition_sites(sites):
         deployment.processes.start_sites(sites)
         wait_until(poll_sites, duration_s)
+        late_ids = [key for key, codes in statuses.items() if codes[-1] not in (200, 503)]
+        if late_ids:
+            wait_until(have_answered, START_TIMEOUT_S)
+            wait_until(poll_sites, duration_s)
     description = "a site with lost or restored state answers 503 until it reaches a neighbor"
     for site, codes in zip(sites, statuses.values(), strict=True):
         problem = (200 in codes or codes[-1] != 503) and f"statuses {codes}"
         deployment.add_result("P5", description, site, problem)
+        problem = site.site_id in late_ids and f"not within {duration_s} s"
+        deployment.add_result("target", "such a site starts to answer in time", site, problem)
 
 
 def cut_power(deployment: Deployment, duration_s: float) -> None:
