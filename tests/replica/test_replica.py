@@ -140,7 +140,7 @@ def read_flow(replica, timestamp=START):
 def test_loading_successor_keeps_the_inherited_forecast_for_a_while(
     monkeypatch, is_takeover, is_loaded, has_new_detectors, expected_counts
 ):
-    runtime, start_counts = Mock(network=None, is_preparing_history=has_new_detectors), []
+    runtime, start_counts = Mock(network=None, has_outdated_detectors=has_new_detectors), []
     runtime.loader.history.blocks = [Mock(is_loaded=is_loaded)]
     runtime.engine.recovery.remembered_record.epoch = 0
     role = ReplicaRole(Mock(call_method=lambda _: is_takeover), Mock(), runtime, Mock(), Mock())
@@ -154,11 +154,11 @@ def test_loading_successor_keeps_the_inherited_forecast_for_a_while(
 
 
 def test_change_of_detectors_makes_no_running_trainer_hand_over():
-    channel, runtime = Mock(), Mock(is_preparing_history=False)
+    channel, runtime = Mock(), Mock(has_outdated_detectors=False)
     runtime.loader.history.blocks = []
     role = ReplicaRole(channel, Mock(), runtime, Mock(), Mock())
     role._report_loading()
-    role.epoch, runtime.is_preparing_history = 1, True
+    role.epoch, runtime.has_outdated_detectors = 1, True
     role._report_loading()
     role.epoch = 0
     role._report_loading()

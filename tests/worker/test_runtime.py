@@ -251,6 +251,22 @@ def test_first_forecast_of_a_new_history_has_a_closure_that_was_declared_during_
         assert list(runtime.get_forecast().detector_flags["closed"]) == [detector_id]
 
 
+@pytest.mark.parametrize("is_own_change", [True, False])
+def test_only_a_change_of_its_own_detectors_makes_a_runtime_outdated(tmp_path, is_own_change):
+    previous, neighbor = create_configurations(tmp_path)[:2]
+    site_id, sites = (previous if is_own_change else neighbor).site_id, previous.manifest.sites
+    site = replace(sites[site_id], detectors=(*sites[site_id].detectors, "new"))
+    changed = dataclasses.replace(
+        previous, manifest=replace(previous.manifest, sites=sites | {site_id: site})
+    )
+    with ExitStack() as stack:
+        runtime = open_runtime(stack, previous)
+        runtime.prepare_history(changed).result()
+        assert runtime.has_outdated_detectors == is_own_change
+        runtime.reconfigure(changed)
+        assert not runtime.has_outdated_detectors
+
+
 def test_site_that_restarts_on_a_full_disk_serves(tmp_path, monkeypatch):
     configuration, save = create_configurations(tmp_path)[0], CheckpointStore.save
     reserve_path = configuration.state_directory / "reserve"

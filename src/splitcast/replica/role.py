@@ -158,7 +158,7 @@ class ReplicaRole(RoleListener):
         if self._is_loading is not False or not self.epoch:
             runtime = self._runtime
             is_loaded = all(block.is_loaded for block in runtime.loader.history.blocks)
-            is_loading = runtime.is_preparing_history or not is_loaded
+            is_loading = runtime.has_outdated_detectors or not is_loaded
             if is_loading != self._is_loading:
                 self._is_loading = is_loading
                 self._channel.send_notification(Replica.report_loading, is_loading)

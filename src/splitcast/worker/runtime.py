@@ -122,9 +122,12 @@ class SiteRuntime:
             self.network.reconfigure(configuration)
 
     @property
-    def is_preparing_history(self) -> bool:
-        """Whether the engine still has the detectors or links of an earlier configuration."""
-        return self._next_loader is not None
+    def has_outdated_detectors(self) -> bool:
+        """Whether the history that is being prepared has other detectors than the engine's."""
+        if self._next_loader is None:
+            return False
+        _, detector_ids, *_ = self._next_loader[0]
+        return detector_ids != self.engine.manifest.sites[self.engine.site_id].detectors
 
     def prepare_history(self, configuration: SiteConfiguration) -> Future[HistoryLoader] | None:
         """Start to load the new history that `configuration` needs, if any, on another thread."""
