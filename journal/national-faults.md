@@ -71,3 +71,66 @@ nothing for 2.5 minutes. A feed without history, such as a DATEX II snapshot, wo
 **Tried without a finding,** in throwaway tests on real processes. A site with three servers and a doubted detector had the same flags, suspects, typical values and intervals after a restart, a deletion of `state/history`,
 a restore into a new directory, and `--readings-only` into an empty running site, with windows of 28 and 6 days. So had three replicas after each of three failovers, two of them with an erased disk.
 The first version of the latter test failed by its own mistake: it waited for `joint` at a site without neighbors.
+
+**A failover took back a new detector.** After `site update`, each worker serves its former history until it has loaded the new one. In run 7 one replica needed over 5 minutes for that, and was elected after another had
+served the detector, which was then missing for 40 s. Such a replica now counts as loading too, but a running trainer does not, so that a change causes no handover. The first version counted every pending manifest.
+In run 9 that ranked a loaded follower as low as one without blocks, so now only the site's own detectors count.
+
+These cases remain, and docs/replicas.md describes them. If every running voter is loading, a failover pauses training for up to 12 s, and the trainer then serves what it has: `null` for some blocks, or the former detectors.
+A replica is often loading after a plain crash, since the history files are not flushed and a changed block may have no file yet.
+
+## Every run
+
+All ran on 14 shared CPUs of a 32-vCPU VM. Other work saturated them, and a site's worker has nice 10, so **no time here says what an idle machine does.** The hub's worker was starved in every run.
+"Violations" are wrong answers and losses.
+
+| Run | Commit | Options after `DIR` | Load | Result |
+|---|---|---|---|---|
+| 1 | 76f1f907 | `--sites 20 --size 0.02 --rate 2000 power-loss kill-trainer lose-feed=5 lose-relay-1` | 76 to 161 | No violation in 273,580 responses. The logs showed that no replica could reach itself: the harness's namespaces had no loopback device. |
+| 2 | 76f1f907 | As run 3 | | Stopped during its start, to fix that. |
+| 3 | 8a50f82b | `--sites 24 --size 0.04 --rate 3000 --seed 1` | 95 to 219 | **It crashed** in fault 14: the harness had not waited for the children of a killed site's other threads, and could not unmount. The 1,706,453 responses until then violate nothing; the disks were not checked. The hub served `null` (first bug). 23 requests to healthy sites timed out. |
+| 4 | a839af3b without the first fix | `--sites 20 --size 0.03 --rate 1000 --seed 2 elect-loading` | 101 to 193 | **273 of 400 pulled readings are missing** (second bug), and 27,697 responses are `null` (first bug). |
+| 5 | a839af3b | The same | 106 to 179 | No violation. 4,127 responses are `null`. |
+| 6 | 48f50044 | The planted defects | 49 to 134 | All three are caught. |
+| 7 | 48f50044 | `--sites 24 --size 0.03 --rate 2400 --seed 3` | 47 to 198 | **280 whole-site responses lack a detector** (third bug). No other violation in 2,996,303. 40 requests to healthy sites timed out. |
+| 8 | 9323baae | `--sites 40 --size 0.05 --rate 4000 --seed 5` | 92 to 185 | **The check of P5 after a lost state failed at 3 sites,** which had not opened their ports within its 5 s. No other violation in 4,502,479 responses, and no failed request at a healthy site. |
+| 9 | ed293b71 | `--sites 20 --size 0.03 --rate 2000 --seed 6 kill-trainer pause-trainer isolate-trainer elect-loading power-loss kill-tenth lose-relay-1` | 97 to 148 | No violation in 529,030 responses, and no failed request at a healthy site. 27,083 are `null`, while both remaining voters counted as loading. |
+
+Runs 5 and 9 ran the named commit before its last rebase. The narrower fix after run 9 has only unit tests.
+
+Two parts of the check changed after a failure. Neither has been reviewed by anyone else.
+
+- **After run 7, the hub's clients got their own generator processes.** The timeouts at healthy sites in runs 3 and 7 both followed a pause of a hub's replica. In run 7, 2,278 requests were then sent over a second late.
+  The guess is that the generator was busy with the hub's handshakes. The requests, rates and seeds are unchanged.
+- **After run 8, a site with lost state stays cut off until it answers,** and then for the whole duration again. A 200 in that time still violates P5, and so does no answer in 120 s. The slow start now fails a time limit of its own.
+
+### Run 8, by fault
+
+Edges count from the start of a fault of one replica or of a service, with a minimum of 2 s, and otherwise from its end. After the loss of the whole hub, its gap counts from the restart, and 10 s is the end of the window.
+
+| Fault | Healthy sites: failed requests | p99, ms | p99.9, ms | All edges in use, s | Hub's longest gap, s |
+|---|---|---|---|---|---|
+| 1:no-fault | 0 of 120,478 | 1006.75 | 1276.8 | 3.4 |  |
+| 2:empty-disk | 0 of 60,343 | 99.24 | 534.21 | 1.96 |  |
+| 3:old-disk | 0 of 55,748 | 95.39 | 219.13 | 29.65 |  |
+| 4:restore | 0 of 240,721 | 50.62 | 219.13 | 16.22 |  |
+| 5:power-loss | 0 of 38,720 | 41.52 | 75.21 | 31.16 |  |
+| 6:kill-tenth | 0 of 45,241 | 95.39 | 150.42 | 21.26 |  |
+| 7:pause-tenth | 0 of 62,338 | 232.55 | 389.15 | 3.97 |  |
+| 8:partition | 0 of 99,924 | 30.25 | 283.47 | 4.28 |  |
+| 9:kill-trainer | 0 of 47,128 | 202.44 | 289.14 | 82.45 | 0.291 |
+| 10:pause-trainer | 0 of 46,165 | 21.6 | 41.52 | 48.94 | 0.384 |
+| 11:isolate-trainer | 0 of 55,422 | 10.8 | 18.44 | 26.24 | 0.378 |
+| 12:old-disk-trainer | 0 of 59,265 | 38.36 | 272.46 | 23.59 | 0.305 |
+| 13:erase-trainer | 0 of 58,685 | 144.58 | 190.77 | 56.82 | 18.364 |
+| 14:power-loss-trainer | 0 of 39,338 | 91.69 | 114.0 | 28.69 | 0.174 |
+| 15:elect-loading | 0 of 62,389 | 523.74 | 1227.22 | 2.23 | 0.956 |
+| 16:kill-trainer-worker | 0 of 37,030 | 66.79 | 138.96 | 57.49 | 0.041 |
+| 17:kill-trainer-servers | 0 of 36,725 | 57.0 | 120.98 | 2.54 | 0.066 |
+| 18:kill-hub | 0 of 39,232 | 194.58 | 237.2 | 32.08 | 10.0 |
+| 19:power-loss-hub | 0 of 39,375 | 27.94 | 138.96 | 43.04 | 10.0 |
+| 20:lose-feed | 0 of 120,537 | 13.97 | 39.13 | 3.9 |  |
+| 21:lose-relay-1 | 0 of 100,724 | 12.16 | 35.44 | 10.8 |  |
+| 22:lose-relay-2 | 0 of 100,385 | 11.93 | 34.06 | 10.62 |  |
+| 23:lose-registrar | 0 of 127,254 | 10.18 | 44.06 | 2.1 |  |
+| 24:kill-without-registrar | 0 of 39,501 | 11.24 | 93.52 | 9.0 |  |
