@@ -155,6 +155,8 @@ The rules mask most doubled speeds before the network sees them, so `corrupt` gi
 This is close to the gate that the experiment rejected, at a lower share: **a fleet with under about 1% of doubted readings gets flags and intervals, and hardly any masks.**
 I accepted that, because the clean cost outranks the gain. Without its own share, one changed detector cannot make its site look faulty.
 
+The logits reach about 11, which outweighed the prior from a share of 0.4%: one fault of 10 hours among 16 detectors sufficed. So nothing is masked under 0.6%.
+
 ### Where the remaining error is
 PEMS08, `corrupt`, middle span, an intermediate network, 16 points in all: 4.5 at failed zeros that are served as closures, 3.6 at swaps, 1.4 at the other kinds,
 and 6 at detectors without an injected fault, where real faults are masked although the labels have them.

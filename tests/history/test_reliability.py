@@ -112,6 +112,16 @@ def test_both_of_two_swapped_detectors_are_flagged(is_faulty):
     assert {*flags.get("undecided", ()), *flags.get("implausible", ())} == {"d2", "d5"}
 
 
+def test_fleet_with_one_earlier_fault_follows_a_change_however_improbable():
+    fleet, start = Fleet(is_faulty=False), MONDAY + 6 * DAY_S + 8 * HOUR_S
+    fleet.values["occupancy"] = fleet.values["flow"] / fleet.values["speed"] / 40
+    fleet.scale_readings(9, 0.5, start, start + 10 * HOUR_S)
+    fleet.scale_readings(2, 0.3)
+    history = fleet.load_history()
+    assert np.isfinite(read_all_means(fleet, history)[fleet.times >= ONSET]).all()
+    assert history.get_detector_flags(END) == {"undecided": ["d2"]}
+
+
 def test_queue_in_a_faulty_fleet_is_followed():
     fleet = Fleet(is_faulty=True)
     for column, delay_s in zip((5, 4, 3, 2), range(0, 2400, 600), strict=True):

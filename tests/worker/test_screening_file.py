@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 import xxhash
 
+from splitcast.history.history import History
 from splitcast.history.site_history import SiteHistory
 from splitcast.settings.annotations import ANNOTATIONS_FILE, Annotation, encode_annotations
 from splitcast.storage.readings.records import Metadata
@@ -93,6 +94,13 @@ def test_envelope_outlasts_an_upgrade_and_restarts(tmp_path, is_former):
             add_flows(history, end, generate_doubled_flows()[(day - 3) * 288 : day * 288])
             screening_file.save_if_changed(history)
         assert history.get_detector_flags(end) == {"undecided": ["a"]}
+
+
+def test_snapshot_with_a_valid_checksum_and_an_unknown_layout_is_ignored(tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(History, "export_snapshot", lambda *_, **__: b"\x80")  # an empty map
+        save_screening_file(tmp_path)
+    assert load_masked_ids(tmp_path) == []
 
 
 def test_damaged_file_is_ignored(tmp_path):

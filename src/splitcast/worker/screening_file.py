@@ -87,7 +87,10 @@ class ScreeningFile:
                         file.seek(offset)
                         snapshots.append(self._verify_snapshot(block, site_ids, file.read(size)))
                 if any(snapshots):
-                    block.import_snapshot(*filter(None, snapshots))
+                    try:
+                        block.import_snapshot(*filter(None, snapshots))
+                    except DecodeError as error:
+                        logger.warning("screening snapshot ignored", extra={"cause": str(error)})
 
     def save_annotations(self, annotations: Sequence[Annotation]) -> None:
         path = self._path.with_name(ANNOTATIONS_FILE)

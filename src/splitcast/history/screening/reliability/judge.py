@@ -23,6 +23,7 @@ TRUST_WEIGHT = 2  # the suspect bins whose evidence one trusted bin removes
 MIN_FLAGGED_S, MIN_FLAGGED_BINS = 1800, 3  # of evidence, to flag readings that are not masked
 MAX_MASKED_S = DAY_S  # after which the readings of an episode are a new level, and only flagged
 FULL_FAULT_SHARE = 0.015  # of the other detectors' bins, from which the odds apply unscaled
+MIN_FAULT_SHARE = 0.006  # under which nothing is masked, whatever its logit
 SHARE_EXPONENT = 8.0
 MEMORY_DAYS = 7  # of that share
 
@@ -102,5 +103,6 @@ def compute_mask_limits(doubts: Doubts) -> Floats:
     doubted_s, judged_s = (x.sum() - x for x in totals)
     with np.errstate(divide="ignore"):
         shortfalls = np.log(FULL_FAULT_SHARE * (judged_s + DAY_S) / doubted_s)
+    shortfalls[doubted_s < MIN_FAULT_SHARE * (judged_s + DAY_S)] = np.inf
     limits: Floats = SHARE_EXPONENT * np.maximum(shortfalls, 0)
     return limits
