@@ -75,6 +75,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [The pool ledger: one set of detectors per time](pool-ledger.md)
 - [Slots with dead detectors, and what differencing reveals](slots-with-dead-detectors.md)
 - [Few trained slots against frozen correlated groups](slot-count.md)
+- [Training for dead and late detectors](faulty-fleets.md)
 
 ## Backtest
 

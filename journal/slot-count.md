@@ -1,6 +1,6 @@
 # Few trained slots against frozen correlated groups
 
-State: experiment, on commit d32a44a2. **Every figure comes from the cheap protocol** of
+State: experiment, on commit d32a44a2. Except [in the product's engine](#in-the-products-engine), **every figure comes from the cheap protocol** of
 [Slots with dead detectors](slots-with-dead-detectors.md), which also defines leakage and has the errors under `faulty`.
 
 ## Problem
@@ -46,7 +46,29 @@ The last row's leakage is that of the weights trained on `faulty`. That design w
 - Correlated groups must not be recomputed for rows that were already sent: that raised the leakage of groups of 6 from 9.7 to 31.6 on PEMS04. Four snapshots of a trained pooling raised it from 4.6 to 8.7.
   A neighbor that keeps more snapshots may learn more.
 
-## Recommendation
+## In the product's engine
+[trained_pooling.py](experiments/trained_pooling.py) sends 4 slots per edge, each a weighted mean of the edge's 16 slots. It ran on commit 72c4db46, with the weights A of [faulty-fleets.md](faulty-fleets.md).
+
+- **Correlated** has 4 frozen sets of 4 slots, chosen by their correlations. **Trained** starts from those, and the returned gradients train a softmax over all 16 slots, per edge.
+- A past time is sent again under other weights, which gives a neighbor a linear system. Its unknowns are the 16 slots that the product sends anyway, so solving it reveals no more than they do.
+  Weights per detector would make the detectors the unknowns, and cannot be combined with the [pool ledger](pool-ledger.md).
+
+Errors are those of that entry's walk-forward protocol under `faulty`, with 6,000 first updates and one seed. The full `evaluate` runs were started, and ended for lack of CPUs.
+Leakage is from `measure_leakage` on METR-LA's whole site, with 14 days and 3,000 updates: the percentage of the unaided MAE that each attack removes. Bytes are computed from the row format.
+
+| Design | METR-LA: all (dead) | AMSTERDAM | Leakage: no known readings; a known day; known encoder | Bytes of an embedding row; a gradient row |
+|---|---|---|---|---|
+| **16 slots, shipped** | 3.1516 (3.5607) | 4.4186 (4.7101) | 3.2; 2.9; 1.8 | 100; 34 |
+| Correlated | 3.1616 (3.5820) | 4.4128 (4.6983) | 1.9; 2.4; 1.1 | 28; 10 |
+| Trained | 3.1574 (3.5748) | 4.4152 (4.6990) | 1.7; 1.9; 1.1 | 28; 10 |
+
+**Training the pooling adds 0.13% on METR-LA and loses 0.05% on AMSTERDAM, so the gradients do not earn their bytes here.** All three rows also return gradients to the encoder.
+These attacks average the versions of a row, and do not solve the system above, so the trained design's leakage lies between its row and the first.
+
+The 16 slots stay: they have the lowest mean error, by 0.05%, and the other designs are unmeasured on clean data, on flows and for new members. Four frozen correlated sets are the better next step, if an edge's
+bytes or leakage must fall. The receiver then needs the sets, which this experiment grants it.
+
+## Recommendation before that trial
 Use 4 slots with one trained pooling per sender. It is the tested design with the lowest error under `faulty` among those that leak less than today in every scenario but late and simulated.
 On clean AMSTERDAM it costs more than the 0.2% allowed, at least with weights that were pretrained on groups of 3. Pretrain with trained pooling before deciding that.
 

@@ -17,5 +17,8 @@ the same bytes whether a neighbor's counts were halved by a fault or by a storm,
 A neighbor with occupancies could withhold a shift that they do not explain. But 3 of the 5 followed shifts of 15 minutes or
 more in unchanged PEMS04, at sites of 16 detectors, are unexplained too, so that was not built.
 
+Further pretraining with wrong scales and outages moved the test's forecast from 69% to 62% of the truth, which is also what it gives for traffic that has
+really halved ([faulty-fleets.md](../faulty-fleets.md#the-three-wrong-forecasts)).
+
 **Test.** tests/history/test_disruptions.py: `test_outage_beside_a_changed_neighbor_is_undecided_and_covered`. Expected
 to fail: tests/history/test_inference_limits.py: `test_site_in_an_outage_ignores_neighbors_in_a_wrong_unit`.

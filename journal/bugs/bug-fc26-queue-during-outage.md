@@ -11,6 +11,9 @@ pretrained weights. Where that channel is lowest (under -1.5), the detector was 
 (PEMS08), 14% (PEMS04) and 38% (AMSTERDAM) of the cases, against forecast probabilities of 22%, 13% and 30%. The
 interval covered 83%, 81% and 84%. Following or widening there would make most forecasts worse, so no rule was added.
 
+We then pretrained with queues that grow into an outage, but kept the encoder. The test's probability rose only from 0.001 to 0.002
+([faulty-fleets.md](../faulty-fleets.md#the-three-wrong-forecasts)).
+
 **Open.** In an outage, that slot is the site's only evidence, and the same value of it precedes free flow more often than a
 queue. Sending the boundary detector's own speed would tell more, but would disclose its readings.
 

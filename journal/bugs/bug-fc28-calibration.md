@@ -7,7 +7,9 @@ probabilities are 10 to 20 points off.
 
 **Cause.** Pretraining has no long outage at a new site, and a new site does not know its free-flow speed.
 
-**Fix.** The widening of model-site-adaptation.md is now served; the test's coverage rises from 63% to 93%.
+**Fix.** The widening of model-site-adaptation.md is now served; the test's coverage rises from 63% to 93%. Pretraining now labels a new site's congestion by the
+true free-flow speed. With one hour of history, the Brier score fell by 19% on METR-LA and 9% on PEMS08
+([faulty-fleets.md](../faulty-fleets.md#the-three-wrong-forecasts)).
 
 **Failed attempts.** We scored the congestion probabilities of 300 new sites in each of PEMS04, PEMS08, AMSTERDAM and
 METR-LA. Raising each free-flow speed to the site's median cut the Brier score by 2% to 32%. But where a quarter of the
