@@ -77,6 +77,14 @@ The expiries had gone unnoticed, since a sample of the status rarely meets one. 
 
 The probe for the feed's own posts is new: it watches 50 of a post's detectors until 90% have other values. Before the round of deferred blocks existed, 2 of about 150 watched posts in a steady feed took 5 and 10 s to reach that share. The cause was not found. Small flows are rounded, so an ordinary reading need not change them.
 
+## Two faults that the full benchmark showed
+
+- At 20,000 detectors every query timed out behind `/v1/detectors`, which searched the window of each of 6,700 silent detectors by itself. One pass per block takes 5.6 ms instead of 44. Detectors that are stuck are still searched one by one.
+- A new detector took 131 s after an import and a link. Its block was screened in the worker, where it paused for three quarters of the time, and the pending import made it start again. Both now happen in one child process.
+  At 5,000 detectors it then took 6.1 s, and `/v1/detectors` 0.3 s. Neither was measured again at 20,000. In that run 197 posts failed and were repeated. Their times were not recorded, and another site of 20 GB was deleted meanwhile.
+
+Three replicas of 1,200 detectors made all updates, and served a post to a follower within 0.6 s. No post failed when the trainer was killed. The trainer wrote 57 GB a day, probably because each post changes most parts of the fallback in its log.
+
 ## What is left
 
 - **A burst of 100 posts still overflows the queue of 5 s,** as when all streams catch up at once. Each post has its own transaction with two flushes. Group commit in the store is the next step.
