@@ -60,12 +60,17 @@ class Network:
 
     @contextmanager
     def partition_sites(self, sites: list[Site], one_way: bool = False) -> Iterator[None]:
-        """Silently drop what sites send to other sites and, unless one_way, the reverse."""
-        side = format_addresses(sites)
+        """Silently drop what sites send to other sites and relays.
+
+        Unless one_way, also drop what other sites send to them.
+        """
+        side, relays = format_addresses(sites), "{" + ", ".join(RELAY_ADDRESSES) + "}"
         commands = [
             "add table ip partition",
             "add chain ip partition peers { type filter hook forward priority 0; }",
             f"add rule ip partition peers ip saddr {side} ip daddr != {side} drop",
+            "add chain ip partition relays { type filter hook input priority 0; }",
+            f"add rule ip partition relays ip saddr {side} ip daddr {relays} drop",
         ]
         if not one_way:
             commands.append(f"add rule ip partition peers ip daddr {side} ip saddr != {side} drop")
