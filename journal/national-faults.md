@@ -95,14 +95,21 @@ All ran on 14 shared CPUs of a 32-vCPU VM. Other work saturated them, and a site
 | 7 | 48f50044 | `--sites 24 --size 0.03 --rate 2400 --seed 3` | 47 to 198 | **280 whole-site responses lack a detector** (third bug). No other violation in 2,996,303. 40 requests to healthy sites timed out. |
 | 8 | 9323baae | `--sites 40 --size 0.05 --rate 4000 --seed 5` | 92 to 185 | **The check of P5 after a lost state failed at 3 sites,** which had not opened their ports within its 5 s. No other violation in 4,502,479 responses, and no failed request at a healthy site. |
 | 9 | ed293b71 | `--sites 20 --size 0.03 --rate 2000 --seed 6 kill-trainer pause-trainer isolate-trainer elect-loading power-loss kill-tenth lose-relay-1` | 97 to 148 | No violation in 529,030 responses, and no failed request at a healthy site. 27,083 are `null`, while both remaining voters counted as loading. |
+| 10 | 6e9ea9a0 | `--sites 100 --size 0.01 --rate 3000 --seed 7 empty-disk restore partition kill-trainer lose-relay-1` | 74 to 169 | **A restored city answered 200 while it was to be cut off.** It had reached six neighbors through the relays, which the harness's partition did not cut. No other violation in 550,607 responses, and no failed request at a healthy site. |
+| 11 | 563bd414 | As run 4 | 107 to 170 | No violation in 144,948 responses, and all 408 pulled readings are stored. **10,407 responses are still `null`,** see below. |
+| 12 | 70d8b9f5 | As run 10, with its first three faults and the relays cut | 72 to 103 | No violation in 405,408 responses, and no failed request at a healthy site. The p99 was 7 to 47 ms. |
 
-Runs 5 and 9 ran the named commit before its last rebase. The narrower fix after run 9 has only unit tests.
+Some commits were rebased after their run. No run of all faults followed the last fix.
 
-Two parts of the check changed after a failure. Neither has been reviewed by anyone else.
+**The first fix is incomplete.** No run of `elect-loading` has been free of `null`. In each run after the second step of that fix, the other follower was apparently loading too: in run 11 the hub's new detector took 135 s on the starved CPUs.
+The two states have one rank, so a trainer without blocks does not hand over to a voter that only lacks the new detector. The next step is a separate, better rank for the latter in `FAULT_RANKS`.
+
+Three parts of the check changed after a failure. None has been reviewed by anyone else.
 
 - **After run 7, the hub's clients got their own generator processes.** The timeouts at healthy sites in runs 3 and 7 both followed a pause of a hub's replica. In run 7, 2,278 requests were then sent over a second late.
   The guess is that the generator was busy with the hub's handshakes. The requests, rates and seeds are unchanged.
 - **After run 8, a site with lost state stays cut off until it answers,** and then for the whole duration again. A 200 in that time still violates P5, and so does no answer in 120 s. The slow start now fails a time limit of its own.
+- **After run 10, a partition also cuts a site off from the relays.**
 
 ### Run 8, by fault
 
