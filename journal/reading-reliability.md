@@ -138,8 +138,8 @@ Not measured: `benchmarks.dirty_feed`, the onset AP, LUZERN, other intervals, si
 | Training | JAX on a GPU; the project's own differentiation on CPUs | The latter. No GPU could be had, and JAX ran 120,000 cells per CPU second. The weights are 7,000 of 16,000 steps at a rate of 0.006, then 3,000 with `--initial` at 0.0025. The loss was still falling. |
 
 A full `evaluate --case corrupt --variants joint` on PEMS08, seed 0, gives 15.39 on all labels (0.6.0: 22.01), and 36.5 at congested detectors (49.7).
-`benchmarks.dirty_feed.disruptions --seed 53` passes every check on the contiguous PEMS04, AMSTERDAM and LUZERN. `benchmarks.dirty_feed --seed 53 --days 4` passed every check on PEMS04,
-but with the weights before the last 3,000 steps; it has not run on the other two.
+`benchmarks.dirty_feed.disruptions --seed 53` passes every check on the contiguous PEMS04, AMSTERDAM and LUZERN. `benchmarks.dirty_feed --seed 53 --days 4` passes every check on PEMS04,
+and has not run on the other two. Both ran with the shipped weights and the daily levels, before the check of a day's course and the minimum share of 0.6%.
 
 ### The prior, on the middle span
 Cells are clean / `corrupt`, with a first network that had 110 million cells of training.
