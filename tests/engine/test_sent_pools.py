@@ -8,6 +8,7 @@ from splitcast.engine.checkpoint import Provenance, SavedState
 from splitcast.engine.engine import Engine
 from splitcast.model.config import ModelConfig
 from splitcast.model.split_network import arrange_slots
+from splitcast.protocol.messages import PeerRecord
 from tests.support.engine import FIRST, INCARNATION, START_WALL, EngineDriver
 
 
@@ -73,3 +74,21 @@ def test_saved_or_restored_site_sends_the_past_whose_pools_it_has_recorded(prove
     assert expected_count > 0
     restarted = start_site(SavedState(provenance, driver.engine.checkpoint))
     assert count_past_slots(restarted) == expected_count
+
+
+@pytest.mark.parametrize("clock_lag_s", [7200, 3 * 86400])
+@pytest.mark.parametrize("cause", ["lost", "upgraded"])
+def test_clock_that_is_behind_at_the_start_does_not_shorten_the_withheld_past(cause, clock_lag_s):
+    last_sent_time, saved_state = START_WALL + clock_lag_s, create_state_without_pools(cause)
+    if checkpoint := saved_state.checkpoint:
+        saved_state = SavedState(Provenance.SAVED, replace(checkpoint, wall_time=last_sent_time))
+    driver = EngineDriver(saved_state=saved_state)
+    if not checkpoint:
+        record = PeerRecord(0, INCARNATION + 1, 1, last_sent_time)
+        driver.engine.recovery.compare_record(record, INCARNATION)
+    driver.deliver_frame(FIRST)
+    while not driver.engine.recovery.has_saved_step:
+        driver.run_steps()
+    ledger, next_origin = driver.engine.model._network.ledger, last_sent_time + 900
+    assert ledger.is_withheld(last_sent_time, next_origin)
+    assert not ledger.is_withheld(next_origin, next_origin)

@@ -73,3 +73,13 @@ def test_clock_that_was_a_year_ahead_at_a_loss_withholds_only_the_past():
     ledger.withhold_unrecorded(NOON + 365 * DAY_S)
     assert ledger.is_withheld(NOON, NOON)
     assert not ledger.is_withheld(NOON + 60, NOON + 60)
+
+
+def test_withheld_times_stay_so_after_the_clock_was_a_year_behind():
+    ledger = create_ledger(["abc"])
+    ledger.withhold_unrecorded(NOON)
+    wrong_origin = NOON - 365 * DAY_S
+    assert ledger.is_withheld(wrong_origin, wrong_origin)
+    for item in (create_ledger(["abc"], ledger.state), ledger):
+        assert item.is_withheld(NOON - DAY_S, NOON + 60)
+        assert not item.is_withheld(NOON + 60, NOON + 60)

@@ -382,7 +382,9 @@ class Engine:
         """Steps that the disk lacks, and those of releases before 0.7.0, sent unknown pools."""
         has_ledger = POOL_STATE_NAME in self.checkpoint.model_state
         if self._was_lost_or_restored or self.recovery.lost_span or not has_ledger:
-            self.model.withhold_unrecorded_pools(self.publisher.get_origin(now.wall))
+            # The clock may be behind the one with which those steps were sent.
+            wall = max(now.wall, self.checkpoint.wall_time, self.recovery.last_seen_time)
+            self.model.withhold_unrecorded_pools(self.publisher.get_origin(wall))
 
     def _resume_saved_step(self, now: Instant) -> None:
         """Serve the saved step if its slot is still current, so no later one can exist (P5)."""

@@ -87,6 +87,7 @@ class PoolLedger:
 
     state: dict[str, Integers]  # replaced by every change
     _withheld_until: int  # the last origin that may have been sent without a record
+    _suspended_limits: list[int]  # earlier values of `_withheld_until` that are ahead of the clock
 
     def __init__(
         self, chunks: Sequence[Sequence[str]], quantities: Sequence[Quantity], history_days: int
@@ -114,7 +115,8 @@ class PoolLedger:
         stop = self._former.get_last_change()
         default = np.array([[0, stop], [BLOCKED_LABEL, 0]]) if stop else _NO_ENTRIES
         self._timelines = [_build_timeline(hashes, columns, default) for hashes in self._hashes]
-        self._withheld_until = int(state[POOL_STATE_NAME][0]) if POOL_STATE_NAME in state else 0
+        limits = state[POOL_STATE_NAME].tolist() if POOL_STATE_NAME in state else [0]
+        self._withheld_until, *self._suspended_limits = limits
         self._replace_state()
 
     def withhold_unrecorded(self, last_origin: int) -> None:
@@ -138,8 +140,13 @@ class PoolLedger:
     def is_withheld(self, origin: int, live_origin: int) -> bool:
         """Return whether no pool may be recorded for `origin`."""
         if 0 < live_origin < self._withheld_until - DAY_S:
-            # The clock was ahead when the limit was set. No reading of a later time was sent.
+            # The clock was ahead when the limit was set, or is behind now. So the limit does not
+            # stop the live embeddings, but applies again once the clock has reached it.
+            self._suspended_limits.append(self._withheld_until)
             self._withheld_until = live_origin
+            self._replace_state()
+        while self._suspended_limits and self._suspended_limits[-1] <= live_origin:
+            self._withheld_until = max(self._withheld_until, self._suspended_limits.pop())
             self._replace_state()
         return origin <= self._withheld_until
 
@@ -179,7 +186,8 @@ class PoolLedger:
         }
         if len(self._former.hashes):
             state[f"{POOL_STATE_NAME}.former"] = self._former.state
-        self.state = state | {POOL_STATE_NAME: freeze_array(np.array([self._withheld_until]))}
+        limits = np.array([self._withheld_until, *self._suspended_limits])
+        self.state = state | {POOL_STATE_NAME: freeze_array(limits)}
 
 
 def hash_name(name: str) -> int:
