@@ -36,6 +36,7 @@ def test_run_equals_the_function_on_new_values_shapes_and_strides():
         np.sort,
         np.add.reduce,
         np.sin,
+        partial(np.subtract.reduce, axis=0),
         lambda values: values[[0, 1]],
         lambda values: values * np.ones(2, np.float64),
         lambda values: np.negative(values, out=np.ones((2, 2), np.float32)),
@@ -44,6 +45,14 @@ def test_run_equals_the_function_on_new_values_shapes_and_strides():
 def test_code_that_a_run_would_not_repeat_is_rejected(function):
     with pytest.raises(TypeError):
         CompiledFunction(lambda values: [function(values)]).run(np.ones((2, 2), np.float32))
+
+
+def test_integer_addition_to_the_bits_of_a_product_is_not_fused_with_it():
+    def add_bits(values):
+        return [(values @ values).view(np.uint32) + values.view(np.uint32)]
+
+    values = np.ones((2, 2), np.float32)
+    assert np.array_equal(CompiledFunction(add_bits).run(values), add_bits(values))
 
 
 def test_written_input_must_be_contiguous_and_writeable():

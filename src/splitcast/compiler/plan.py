@@ -34,6 +34,7 @@ def fuse_additions(calls: Sequence[Call]) -> list[Call]:
             and len(uses[product.buffer]) == 2
             and all(view.buffer is not output.buffer for view in factors)
             and all(view.layout.flags.c_contiguous for view in call.views)
+            and all(view.layout.dtype == product.layout.dtype for view in call.views)
             and output.layout.size == product.layout.size
         ):
             output, addend = (replace(x, layout=product.layout) for x in (output, *addends))

@@ -16,6 +16,8 @@ Array = NDArray[Any]
 Role = Literal["input", "output", "constant", "temporary"]
 
 REDUCTION_WIDTH = 16  # a long row is first reduced to this many values, which takes vectors
+# Their reductions may visit the values in any order and, without an identity, the first one twice.
+_REDUCIBLE_UFUNCS = {np.add, np.multiply, np.maximum, np.minimum, np.fmax, np.fmin}
 _ZERO = np.zeros(16, np.float32)[:1]  # a product's addend, of which its loop reads a whole vector
 
 
@@ -116,7 +118,7 @@ class Traced(NDArrayOperatorsMixin):
         return len(self.layout)
 
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
-        if method == "reduce" and "axis" in options:
+        if method == "reduce" and "axis" in options and ufunc in _REDUCIBLE_UFUNCS:
             return self._reduce_axes(ufunc, **options)
         out = options.pop("out", None)
         if method != "__call__" or options or not all(isinstance(x, _OPERANDS) for x in inputs):
