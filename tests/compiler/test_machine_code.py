@@ -9,6 +9,7 @@ import pytest
 from splitcast.compiler import machine_code
 from splitcast.compiler.loops import list_supported_targets
 from splitcast.compiler.machine_code import read_machine_code
+from splitcast.errors import SplitcastError
 
 TARGET = list_supported_targets()[0]
 OTHER_TARGET = TARGET._replace(features="")
@@ -84,14 +85,33 @@ def test_file_that_another_user_may_control_is_neither_used_nor_written(
     assert path.read_bytes() == content
 
 
-def test_process_without_a_cache_or_a_c_compiler_runs_the_code_and_never_loads_llvm(tmp_path):
-    (tmp_path / "file").touch()
+def run_product_in_new_process(**environment):
+    """Return the last two words of its output: the product's sum, and whether LLVM was loaded."""
     script = """
 import numpy as np
 from splitcast.compiler.executor import CompiledFunction
 print(CompiledFunction(lambda x: [x @ x]).run(np.ones((3, 3), np.float32))[0].sum())
 print("libllvmlite" in open("/proc/self/maps").read())
 """
-    environment = os.environ | {"XDG_CACHE_HOME": str(tmp_path / "file"), "PATH": ""}
-    output = subprocess.check_output([sys.executable, "-c", script], env=environment, text=True)
-    assert output.split() == ["27.0", "False"]
+    command = [sys.executable, "-c", script]
+    return subprocess.check_output(command, env=os.environ | environment, text=True).split()[-2:]
+
+
+def test_process_without_a_cache_or_a_c_compiler_runs_the_code_and_never_loads_llvm(tmp_path):
+    (tmp_path / "file").touch()
+    output = run_product_in_new_process(XDG_CACHE_HOME=str(tmp_path / "file"), PATH="")
+    assert output == ["27.0", "False"]
+
+
+def test_output_of_the_interpreter_s_startup_is_not_taken_for_code(tmp_path):
+    (tmp_path / "sitecustomize.py").write_text("print('agent loaded', flush=True)")
+    output = run_product_in_new_process(XDG_CACHE_HOME=str(tmp_path), PYTHONPATH=str(tmp_path))
+    assert output == ["27.0", "False"]
+
+
+def test_broken_llvmlite_gives_an_error_with_its_cause_and_remedy(tmp_path, monkeypatch):
+    (tmp_path / "llvmlite.py").write_text("raise OSError('cannot load the library')")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    with pytest.raises(SplitcastError, match=r"cannot load the library.*llvmlite is installed"):
+        read_machine_code(TARGET)

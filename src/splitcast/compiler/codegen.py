@@ -1,8 +1,8 @@
 """Generates the machine code of the loops with LLVM. `machine_code` runs this file as a script.
 
-It reads the loops to generate as JSON from standard input, and writes position-independent code to
-standard output. The code starts with `run_instructions`. No loop depends on a shape: `instructions`
-defines the table from which they read their sizes, strides and addresses.
+It reads the loops to generate as JSON from standard input, and prints position-independent code in
+hexadecimal, between `<code>` and `</code>`. It starts with `run_instructions`. No loop depends on a
+shape: `instructions` defines the table from which they read their sizes, strides and addresses.
 """
 
 import json
@@ -273,7 +273,6 @@ def emit_product(builder: LoopBuilder, vector_count: int, lanes: int) -> None:
         entry = builder.block
         with builder.repeat(WORD(0), depth) as index:
             sums = [builder.phi(item.type) for item in initial]
-            # PREFETCH
             vectors = [
                 builder.load_vector(locate_item(right, index, x), "f4", lanes) for x in columns
             ]
@@ -387,4 +386,5 @@ def generate_code(module: Value, triple: str, features: str) -> bytes:
 
 if __name__ == "__main__":
     loops, data_offset, triple, features = json.load(sys.stdin)
-    sys.stdout.buffer.write(generate_code(build_module(loops, data_offset), triple, features))
+    code = generate_code(build_module(loops, data_offset), triple, features)
+    sys.stdout.write(f"<code>{code.hex()}</code>")

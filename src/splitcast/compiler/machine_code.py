@@ -9,6 +9,7 @@ import fcntl
 import json
 import mmap
 import os
+import re
 import subprocess
 import sys
 import time
@@ -20,6 +21,7 @@ from pathlib import Path
 import xxhash
 
 from splitcast.compiler.loops import Target
+from splitcast.errors import SplitcastError
 from splitcast.release import read_package_file
 
 CHECKSUM_SIZE = 16
@@ -40,7 +42,10 @@ def load_entry_point(target: Target) -> Callable[[int, int, int], None]:
     address = ctypes.addressof(ctypes.c_char.from_buffer(memory))
     protect = ctypes.CDLL(None, use_errno=True).mprotect
     if protect(ctypes.c_void_p(address), len(code), mmap.PROT_READ | mmap.PROT_EXEC):
-        raise OSError(ctypes.get_errno(), "the system forbids running the model's generated code")
+        raise SplitcastError(
+            f"cannot make the model's machine code executable ({os.strerror(ctypes.get_errno())});"
+            " turn off systemd's MemoryDenyWriteExecute for splitcast, or allow SELinux's execmem"
+        )
     return _PROTOTYPE(address)
 
 
@@ -93,9 +98,13 @@ def _open_cache_file(name: str) -> int:
 def _generate_code(script: str, request: str) -> bytes:
     command = [sys.executable, "-P", "-c", script]
     result = subprocess.run(command, input=request.encode(), capture_output=True)
-    if result.returncode or not result.stdout:
-        raise RuntimeError(
-            f"generating the model's machine code failed with exit status {result.returncode}:"
-            f" {result.stderr.decode(errors='replace')[-2000:]}"
+    # A `sitecustomize` module or a .pth file of the interpreter may print too.
+    match = re.search(rb"<code>([0-9a-f]+)</code>", result.stdout)
+    if result.returncode or not match:
+        cause = result.stderr.decode(errors="replace").strip().rpartition("\n")[2]
+        raise SplitcastError(
+            f"generating the model's machine code failed with exit status {result.returncode}"
+            f" ({cause or 'no message'}); check that llvmlite is installed for {sys.executable},"
+            " and that 200 MB of memory are free"
         )
-    return result.stdout
+    return bytes.fromhex(match[1].decode())
