@@ -173,7 +173,7 @@ Only `10% late` on AMSTERDAM and PEMS04, and the last row, were run with the lim
 The brackets of `35% dead for days` cover few readings, since each detector changes at most twice.
 
 **Pools of 7 are shipped,** because pools of 6 leak more than before on PEMS04 with `35% dead for days`: 3.33 against 3.20 as a mean of three seeds.
-Pools of 7 have 2.80, **2.56** and 3.00 there, which is 2.79 on average. The other cases were not repeated with 7.
+Pools of 7 have 2.80, **2.56** and 3.00 there, which is 2.79 on average. [The review](bugs/pools-review.md) has the other cases with 7.
 
 ### Error and live slots
 `score.py` makes 3,000 updates and scores 300 origins of the last span, with seed 0. Error is the percentage below that before, for all (dead) detectors under `faulty`.
@@ -188,7 +188,7 @@ Pools of 7 have 2.80, **2.56** and 3.00 there, which is 2.79 on average. The oth
 | ... with a member of their own group | 82 | 75 | 84 | 80, with 6 | |
 | Distinct pools per 100 slots | 36 | 26 | 27 | 35, with 6 | |
 
-**The error target is missed, and PEMS04 is worse than before.** The live slots carry no more distinct values than before. A likely cause of PEMS04's loss is that dead groups no longer send their own expectations, which is untested.
+**The error target is missed, and PEMS04 is worse than before.** The live slots carry no more distinct values than before. The cause of PEMS04's loss is unknown: [the review](bugs/pools-review.md#pems04-under-faulty) excludes two.
 On METR-LA, `local` has 3.3383, `joint` 3.2986 (before: 3.3049), and unrounded slots of single detectors 3.2883. That is 79% of their gain instead of 67%, but 16 such slots are less than sharing all readings.
 On intact AMSTERDAM, which lacks 3% of its readings, withholding incomplete pools costs 0.04%. Pretraining now forms the same pools, and is the next thing to measure.
 

@@ -29,6 +29,23 @@ if variant == "correlated":  # merge by the correlation of the groups' deviation
         return [x for x in np.argsort(-np.corrcoef(means)[index]).tolist() if x != index]
 
     SiteLayout.find_nearby_groups = rank_groups
+if variant == "profiles":  # every slot has its own group's expectations, whatever its pool is
+    from splitcast.model.disclosure import DisclosureRules
+
+    compute_pooling = DisclosureRules.compute_pooling
+
+    def pool_own_profiles(rules, inputs, *arguments):
+        membership = np.eye(len(rules._starts), dtype=np.float32)[rules._groups]
+        weights = inputs.has_profile[:, :, None] * membership
+        counts = weights.sum(1, keepdims=True)
+        expectations = inputs.expectations @ weights * (counts >= 3) / np.maximum(counts, 1)
+        return compute_pooling(rules, inputs, *arguments)._replace(expectations=expectations)
+
+    DisclosureRules.compute_pooling = pool_own_profiles
+if variant == "unmerged":
+    from splitcast.model import disclosure
+
+    disclosure.MIN_INCOMPLETE_SHARE = 2
 rows = select_origins(backtest, 300)
 labels, _ = read_labels(backtest, rows)
 results = forecast_region(backtest, backtest.dataset, rows, 3000, variant == "local")
