@@ -7,7 +7,7 @@ Pretraining hid detectors only within a row: their correlations and most of thei
 
 ## Protocol for tuning
 [experiments/walk_forward.py](experiments/walk_forward.py) runs the product's engine on the middle span with seed 0: 3,000 updates, and then 8 before each of 400 origins. It takes 3 CPU minutes,
-against 20 to 35 for `evaluate`. It calibrates the interval less, so its coverage is about 2 points too high. Cells are the MAE of all (dead) detectors. Each is one run.
+against 20 to 35 for `evaluate`. It calibrates the interval less, so its coverage is 1 to 2 points higher. Cells are the MAE of all (dead) detectors. Each is one run.
 
 ## At the site
 These runs have fixed groups and the earlier weights.
@@ -51,6 +51,17 @@ On CPUs, the command of the model card ran with 100 updates of warm-up, and was 
 A cost more than 0.2% on clean AMSTERDAM. It also forecast 2.6 vehicles for a new detector that had counted 2, 0 and 1, where a test allows under 2.5. The earlier weights have 2.2, and the shipped ones 2.44.
 
 A gradient takes 92 µs per row with 2 points in time per batch and 65 with 4, so a batch now has 4. PyTorch took 77, and 73 with bfloat16 matrix instructions.
+
+## The last span
+The protocol above, on the last span with seed 0, run once after all choices. 0.6.0's model is its weights on commit 4444bc7d, with the reliability check off. [docs/accuracy.md](../docs/accuracy.md#dead-detectors-and-late-feeds) has the gains and the full backtests.
+
+| `faulty` | METR-LA | AMSTERDAM | PEMS04 | PEMS08 |
+|---|---|---|---|---|
+| 0.6.0's model | 3.3065 (3.6805) | 3.8573 (3.8191) | 21.440 (24.687) | 21.700 (30.154) |
+| `local` | 3.3085 (3.6534) | 3.8658 (3.7806) | 21.210 (24.118) | 21.550 (29.795) |
+| `joint` | 3.2686 (3.5754) | 3.8196 (3.7147) | 21.191 (24.084) | 21.492 (29.661) |
+
+The interval is still too wide at AMSTERDAM's dead detectors. Its calibration sees only live ones, and `compute_interval_factors` widens it where earlier days are few; neither was tested as the cause.
 
 ## The three wrong forecasts
 All three tests still fail.
