@@ -1,7 +1,7 @@
 """python walk_forward.py NETWORK CASE SEED WEIGHTS [UPDATES]: a short backtest of the middle span.
 
 It needs the variables of shipped_reliability/protocol.py, and that directory on PYTHONPATH. With
-the variables of trained_pooling.py, it sends that design's slots.
+the variables of trained_pooling.py, it sends that design's slots. SPAN=last scores the last span.
 """
 
 import importlib
@@ -21,7 +21,7 @@ ORIGIN_COUNT, UPDATES_PER_ORIGIN = 400, 8
 if "POOLING" in os.environ:
     importlib.import_module("trained_pooling")
 name, case, seed, weights, *optional = sys.argv[1:]
-backtest = load_backtest(name, case, int(seed), "middle")
+backtest = load_backtest(name, case, int(seed), os.environ.get("SPAN", "middle"))
 dataset, manifest, columns = backtest.dataset, backtest.manifest, get_site_columns(backtest)
 options = RunOptions(replace(backtest.model, weights=weights), is_isolated="local" in weights)
 rows = select_origins(backtest, ORIGIN_COUNT)
