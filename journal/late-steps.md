@@ -37,6 +37,16 @@ Both grow only in steps that are on time. Without a reserve, [the controller](ov
 With 1.0 free cores the chosen policy is worse for forecasts than the controller alone: 3.5 s and 4 updates, against 2.2 s and 10. Neither holds the service level there.
 In the model, 0.3 ms less per step or 0.4 ms less per forecast each saves 0.3 s.
 
+## Result
+One run each, on a busy machine. The second, of 120 s, also has other changes, which made updates, posts and forecasts cheaper. No run on 8 idle cores has the chosen policy yet.
+
+| | Slowest site's updates, % | Neighbors used, % | Gradients applied, % | Cores | p99, ms |
+|---|---|---|---|---|---|
+| 4444bc7d (60 s, with a disk stall) | 91.5 | 94.3 | 91.5 | 1.51 | 22 |
+| aab19782 | 96.8 | 98.1 | 96.2 | 1.26 | 19 |
+
+A run of 240 s between the two kept 96.1% of the updates but only 95.1% of the neighbors, because all sites stalled once for 8 s in the middle of a minute. The cause is unknown.
+
 ## Wrong guesses
 - **An update is so cheap that shedding it gains nothing.** The first version shed nothing. It kept the updates, and doubled the time without neighbors.
 - **Spreading the posts keeps steps on time.** Over 4 s and with 1.3 free cores it does (0.2 s against 1.8). But neighbors then change in more steps, which makes 8.3 forecasts instead of 5.8, and with fewer cores that takes the whole gain.

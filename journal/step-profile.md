@@ -122,5 +122,8 @@ Two regions of 50 sites ran at the same time on 2 cores of a busy machine, once 
 
 A large site's slices of work between steps no longer read all connections first, which took an estimated 40,000 bytecodes and 300 system calls each at 150 neighbors. That gain was not timed.
 
+With all changes up to aab19782, `hub_edges DIR 100 detectors --duration 75` on 3 cores of a busy machine gave 19.6 ms per step. The leaves were 99.4% fresh during the change of detectors, as before.
+A profile shows why: the first step of the new model prepares its batches and traces its functions before it sends any frame.
+
 **The step is not flat, and the targets are missed.** What remains per neighbor is validation and bookkeeping that the promises need, in pieces of 30 to 260 bytecodes, and 60 µs of TLS and system calls.
 A further large gain needs fewer messages: one training embedding per batch on every edge would remove about a sixth of those bytecodes, and the encoder's forward pass in 7 steps of 8.
