@@ -15,11 +15,12 @@ from splitcast.engine.checkpoint import PendingStep, Provenance, SavedState, pac
 from splitcast.errors import CorruptStoreError, StorageError, StoreRemovedError
 from splitcast.schema.array_updates import add_change, freeze_array
 from splitcast.storage.common.checksums import compute_checksum
-from splitcast.storage.common.step_log import LOG_FILE, LOG_MARKER_FILE, PAGE_SIZE
+from splitcast.storage.common.step_log import LOG_FILE, LOG_MARKER_FILE, PAGE_SIZE, StepLog
 from splitcast.storage.steps import checkpoints
 from splitcast.storage.steps.checkpoints import (
     MIN_LOG_CAPACITY,
     CheckpointStore,
+    ReadingsMark,
     initialize_checkpoints,
 )
 from tests.support.corruption import build_step
@@ -288,3 +289,30 @@ def test_log_of_version_1_is_read_and_continued(tmp_path):
     assert read_saved_steps(tmp_path) == 3
     save_steps(tmp_path, [4, 5, 6])
     assert read_saved_steps(tmp_path) == 6
+
+
+@pytest.mark.parametrize("is_marker_outdated", [False, True])
+@pytest.mark.parametrize("method_name", ["load", "read_audit_records", "load_readings_mark"])
+def test_read_is_repeated_if_a_commit_overwrites_its_step_log(
+    tmp_path, monkeypatch, method_name, is_marker_outdated
+):
+    """The reader has the old base's snapshot, and then scans the new base's entries."""
+    with closing(CheckpointStore(tmp_path, max_logged_steps=2)) as store:
+
+        def read_entries_during_commit(log, base):
+            monkeypatch.undo()
+            marker_id = log._marker.read_id()
+            for step in (4, 5):  # the first moves the log to LMDB, and the second overwrites it
+                store.save([build_step(step)])
+            with monkeypatch.context() as patch:
+                if is_marker_outdated:
+                    patch.setattr(type(log._marker), "read_id", lambda _: marker_id)
+                return log.read_entries(base)
+
+        for step in (1, 2, 3):
+            store.readings_mark = ReadingsMark(step)
+            store.save([build_step(step)])
+        monkeypatch.setattr(StepLog, "read_entries", read_entries_during_commit)
+        read_content = getattr(store, method_name)
+        assert read_content() == read_content()
+        assert store.load().checkpoint == build_step(5).checkpoint

@@ -8,9 +8,10 @@ import fcntl
 import os
 import tempfile
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 from pathlib import Path
+from typing import TypeVar
 
 import lmdb
 
@@ -42,6 +43,8 @@ CORRUPTION_ERRORS = (
     lmdb.PageNotFoundError,
     lmdb.VersionMismatchError,
 )
+
+LogContent = TypeVar("LogContent")
 
 
 class Environment:
@@ -118,6 +121,26 @@ class Environment:
 
     def begin_read(self) -> AbstractContextManager[lmdb.Transaction]:
         return self._begin_exclusive() if self._exclusive_reads else self._begin_snapshot()
+
+    @contextmanager
+    def begin_read_with_log(
+        self, read_log: Callable[[lmdb.Transaction], LogContent]
+    ) -> Iterator[tuple[lmdb.Transaction, LogContent]]:
+        """Yield a snapshot and the result of `read_log`, which reads the step log that follows it.
+
+        After a newer commit, the writer overwrites that log. Both are then read again.
+        """
+        while True:
+            with self._begin_snapshot() as transaction:
+                try:
+                    content = read_log(transaction)
+                except CorruptStoreError:
+                    if self._is_newest_snapshot(transaction):
+                        raise
+                    continue
+                if self._is_newest_snapshot(transaction):
+                    yield transaction, content
+                    return
 
     def get_snapshot_id(self, transaction: lmdb.Transaction) -> int:
         """Return the id of the commit that a transaction from `begin_read` sees."""
@@ -213,6 +236,11 @@ class Environment:
             self._get_handle().begin() as transaction,
         ):
             yield transaction
+
+    def _is_newest_snapshot(self, transaction: lmdb.Transaction) -> bool:
+        """`get_commit_id` also counts an unfinished commit, which no snapshot can see yet."""
+        with self._begin_snapshot() as newest:
+            return newest.id() == transaction.id()
 
     @contextmanager
     def _hold_handle(self) -> Iterator[lmdb.Environment]:

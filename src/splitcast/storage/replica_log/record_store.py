@@ -11,7 +11,6 @@ from pathlib import Path
 
 import lmdb
 
-from splitcast.errors import CorruptStoreError
 from splitcast.storage.common.checksums import add_checksum, verify_checksum
 from splitcast.storage.common.environment import DATA_FILE, Environment
 from splitcast.storage.common.step_log import BASE_SIZE, FORMAT_VERSION, LogEntry, StepLog
@@ -35,18 +34,8 @@ class RecordStore:
 
     @contextmanager
     def begin_read(self) -> Iterator[LogRecords]:
-        while True:
-            with self._environment.begin_read() as transaction:
-                # After a newer commit, the writer may have overwritten this one's step log.
-                try:
-                    records = self._open_records(transaction)
-                except CorruptStoreError:
-                    if transaction.id() == self._environment.get_commit_id():
-                        raise
-                    continue
-                if transaction.id() == self._environment.get_commit_id():
-                    yield records
-                    return
+        with self._environment.begin_read_with_log(self._open_records) as (_, records):
+            yield records
 
     @contextmanager
     def begin_recovery(self) -> Iterator[LogRecords]:

@@ -10,8 +10,9 @@ import secrets
 import shutil
 import time
 from collections.abc import Iterable, Sequence
-from contextlib import closing, suppress
+from contextlib import AbstractContextManager, closing, suppress
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import chain
 from pathlib import Path
 from typing import TypeVar
@@ -128,8 +129,7 @@ class CheckpointStore:
         self._commit_clock: tuple[float, float | None] = 0.0, None  # total, start of the current
 
     def load(self) -> SavedState:
-        with self.environment.begin_read() as transaction:
-            logged = self._read_log(transaction, (STATE_KEY, ARRAY_PREFIX))
+        with self._begin_read(STATE_KEY, ARRAY_PREFIX) as (transaction, logged):
             if (value := logged.get(STATE_KEY) or transaction.get(STATE_KEY)) is None:
                 if transaction.id() > 0:
                     raise CorruptStoreError(f"store {self.directory} is corrupt: no saved state")
@@ -148,14 +148,13 @@ class CheckpointStore:
 
     def load_provenance(self) -> Provenance:
         """Unlike `load`, this decodes no weights."""
-        with self.environment.begin_read() as transaction:
-            logged = self._read_log(transaction, (STATE_KEY,))
+        with self._begin_read(STATE_KEY) as (transaction, logged):
             value = logged.get(STATE_KEY) or transaction.get(STATE_KEY)
         return self._decode_value(value, SavedState).provenance if value else Provenance.LOST
 
     def load_readings_mark(self) -> ReadingsMark:
-        with self.environment.begin_read() as transaction:
-            value = self._read_log(transaction).get(READINGS_KEY) or transaction.get(READINGS_KEY)
+        with self._begin_read() as (transaction, logged):
+            value = logged.get(READINGS_KEY) or transaction.get(READINGS_KEY)
         return self._decode_value(value, ReadingsMark) if value else ReadingsMark()
 
     def save(
@@ -200,8 +199,8 @@ class CheckpointStore:
 
     def read_audit_records(self) -> list[AuditRecord]:
         """Return the records of the last AUDIT_RECORD_LIMIT saved steps, oldest first."""
-        with self.environment.begin_read() as transaction:
-            records = chain(transaction.cursor(), self._read_log(transaction).items())
+        with self._begin_read() as (transaction, logged):
+            records = chain(transaction.cursor(), logged.items())
             values = {
                 bytes(key): value for key, value in records if bytes(key).startswith(AUDIT_PREFIX)
             }
@@ -270,6 +269,12 @@ class CheckpointStore:
             if audit_keys := [key for key in records if key.startswith(AUDIT_PREFIX)]:
                 _delete_old_audit_records(transaction, int.from_bytes(max(audit_keys)[-8:], "big"))
         content.base, content.number, content.logged_records = base, 0, {}
+
+    def _begin_read(
+        self, *replayed_prefixes: bytes
+    ) -> AbstractContextManager[tuple[lmdb.Transaction, dict[bytes, bytes]]]:
+        read_log = partial(self._read_log, replayed_prefixes=replayed_prefixes)
+        return self.environment.begin_read_with_log(read_log)
 
     def _read_log(
         self, transaction: lmdb.Transaction, replayed_prefixes: tuple[bytes, ...] = ()
