@@ -162,7 +162,19 @@ def test_change_of_detectors_makes_no_running_trainer_hand_over():
     role._report_loading()
     role.epoch = 0
     role._report_loading()
-    assert [call.args[1] for call in channel.send_notification.call_args_list] == [False, True]
+    faults = [call.args[1] for call in channel.send_notification.call_args_list]
+    assert faults == [None, "loading_detectors"]
+
+
+def test_replica_reports_missing_blocks_before_changed_detectors():
+    channel, runtime, block = Mock(), Mock(), Mock()
+    runtime.loader.history.blocks = [block]
+    role = ReplicaRole(channel, Mock(), runtime, Mock(), Mock())
+    for is_loaded, is_outdated in [(False, True), (True, True), (True, False)]:
+        block.is_loaded, runtime.has_outdated_detectors = is_loaded, is_outdated
+        role._report_loading()
+    faults = [call.args[1] for call in channel.send_notification.call_args_list]
+    assert faults == ["loading_history", "loading_detectors", None]
 
 
 def test_step_is_saved_only_once_a_majority_has_written_it(trainer, monkeypatch):

@@ -34,3 +34,12 @@ def test_failed_start_of_the_engine_is_a_fault():
     health.observe_worker(0)
     health.start_failure_time = 0
     assert health.get_present_fault(1) == "worker_stalled"
+
+
+def test_loading_hides_no_recent_start_failure():
+    """Otherwise two loading replicas would hand over to each other in turn."""
+    health = Health(Timing())
+    health.loading_fault, health.start_failure_time = "loading_detectors", 0.0
+    health.observe_worker(30.0)
+    assert health.get_present_fault(30.0) == "loading_detectors"
+    assert health.get_recent_fault(30.0) == "worker_stalled"

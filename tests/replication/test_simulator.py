@@ -592,11 +592,13 @@ def test_successor_serves_no_step_that_is_older_than_a_renewal():
     assert site.find_leader().ready.read_lease.publication[:2] == publication[:2]
 
 
+@pytest.mark.parametrize("other_fault", [None, "loading_detectors"])
 @pytest.mark.parametrize("loading_index", [0, 1])
-def test_loading_replica_makes_no_step_while_a_loaded_voter_runs(loading_index):
+def test_loading_replica_makes_no_step_while_a_loaded_voter_runs(loading_index, other_fault):
     site, run_until, (trainer, *others) = start_site()
     loading = others.pop(loading_index)
-    loading.core.node.health.is_loading = True
+    others[0].core.node.health.loading_fault = other_fault
+    loading.core.node.health.loading_fault = "loading_history"
     trainer.stop_server()
     for time in range(400, 1000):
         run_until(time / 100)
@@ -609,11 +611,11 @@ def test_loading_replica_makes_no_step_while_a_loaded_voter_runs(loading_index):
 def test_loading_leader_hands_over_only_once_a_voter_has_loaded():
     site, run_until, voters = start_site()
     for time, voter in enumerate(reversed(voters), 5):
-        voter.core.node.health.is_loading = True
+        voter.core.node.health.loading_fault = "loading_history"
         run_until(time)
     run_until(10)
     assert site.find_leader() is voters[0]
-    voters[2].core.node.health.is_loading = False
+    voters[2].core.node.health.loading_fault = None
     run_until(12)
     assert site.find_leader() is voters[2]
 

@@ -38,6 +38,12 @@ _FAULTS: dict[Fault, tuple[str, Severity, str, str]] = {
         "cannot write to its disk",
         "free space on that disk, or repair it",
     ),
+    "loading_detectors": (
+        "replica_catching_up",
+        "warning",
+        "has not loaded the site's changed detectors yet",
+        "wait before you stop another replica",
+    ),
     "loading_history": (
         "replica_catching_up",
         "warning",

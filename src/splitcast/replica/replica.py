@@ -38,6 +38,7 @@ from splitcast.replication.applier import InstallSnapshot
 from splitcast.replication.configuration import Configuration
 from splitcast.replication.core import Ready, ReplicaCore, TrainerLease
 from splitcast.replication.log import StoreMark
+from splitcast.replication.health import LoadingFault
 from splitcast.replication.messages import STORAGE_FAULTS, EncodedForecast, Group, Step
 from splitcast.schema.replication_status import ReplicationStatus
 from splitcast.schema.status import SiteStatus
@@ -313,8 +314,8 @@ class Replica(ForecastSource):
         if (node := self._service.node).leader and node.leader.epoch == epoch:
             node.health.isolation_time = read_monotonic() if is_isolated else inf
 
-    def report_loading(self, is_loading: bool) -> None:
-        self._service.node.health.is_loading = is_loading
+    def report_loading(self, fault: LoadingFault | None) -> None:
+        self._service.node.health.loading_fault = fault
 
     def report_start_failure(self) -> None:
         """This process may still hold weights whose file has been deleted."""

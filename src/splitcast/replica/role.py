@@ -22,7 +22,7 @@ from splitcast.replica.commands import (
     decode_checkpoint,
 )
 from splitcast.replica.replica import TRAINER_LEASE, Replica, RoleListener
-from splitcast.replication.health import FAULT_RETENTION_S
+from splitcast.replication.health import FAULT_RETENTION_S, LoadingFault
 from splitcast.replication.messages import Step
 from splitcast.schema.forecast import Forecast
 from splitcast.settings.site_configuration import SiteConfiguration
@@ -63,7 +63,8 @@ class ReplicaRole(RoleListener):
         self._shared_loss: tuple[int, bytes] | None = None  # with the epoch of its commit
         self._loss_lock = threading.Lock()
         self._isolation = 0, False  # as last reported, with the epoch
-        self._is_loading: bool | None = None  # as last reported
+        self._loading_fault: LoadingFault | None = None  # as last reported
+        self._has_reported_loading = False  # until then, the server has a previous worker's report
         self._start_time = 0, 0.0  # of the engine while the history is loading, with the epoch
         self._encoder = PublicationEncoder()
         self._checkpoint_encoder = CheckpointEncoder()  # `Replica.commit_step` has its decoder
@@ -155,17 +156,20 @@ class ReplicaRole(RoleListener):
 
     def _report_loading(self) -> None:
         """A trainer that has loaded stays so, since no replica has served a later history."""
-        if self._is_loading is not False or not self.epoch:
-            runtime = self._runtime
-            is_loaded = all(block.is_loaded for block in runtime.loader.history.blocks)
-            is_loading = runtime.has_outdated_detectors or not is_loaded
-            if is_loading != self._is_loading:
-                self._is_loading = is_loading
-                self._channel.send_notification(Replica.report_loading, is_loading)
+        if self._loading_fault or not self.epoch:
+            fault = self._get_loading_fault()
+            if fault != self._loading_fault or not self._has_reported_loading:
+                self._loading_fault, self._has_reported_loading = fault, True
+                self._channel.send_notification(Replica.report_loading, fault)
+
+    def _get_loading_fault(self) -> LoadingFault | None:
+        if not all(block.is_loaded for block in self._runtime.loader.history.blocks):
+            return "loading_history"
+        return "loading_detectors" if self._runtime.has_outdated_detectors else None
 
     def _may_start_engine(self, epoch: int, configuration: SiteConfiguration) -> bool:
         """Until a loaded voter takes over, the predecessor's forecast is better than null ones."""
-        if self._is_loading:
+        if self._loading_fault:
             if self._start_time[0] != epoch:
                 delay_s = LOADING_DELAY_S if self._channel.call_method(Replica.is_takeover) else 0
                 self._start_time = epoch, read_monotonic() + delay_s

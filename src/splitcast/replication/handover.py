@@ -23,7 +23,8 @@ FAULT_RANKS: dict[Fault | None, int] = {
     "no_neighbors": 1,
     "slow_disk": 2,
     "slow_link": 2,
-    "loading_history": 3,  # as the trainer, it would publish null forecasts
+    "loading_detectors": 3,  # as the trainer, it would serve the former detectors
+    "loading_history": 4,  # as the trainer, it would publish null forecasts
 }
 
 

@@ -2,6 +2,7 @@
 
 import math
 from collections import deque
+from typing import Literal
 
 from splitcast.replication.timing import Timing
 from splitcast.schema.replication_status import Fault
@@ -18,6 +19,9 @@ SLOW_COMMIT_S = SLOW_WRITE_S + 0.25  # and the longest round trip
 MIN_BACKLOG_BYTES = 1 << 16  # a step behind a larger command is slow on any link
 MIN_BYTES_PER_S = 125_000  # at which the rest of that command must reach a majority
 COMMIT_SAMPLE_COUNT, MIN_SLOW_SAMPLE_COUNT = 8, 3
+
+# A worker lacks a block of the detectors that it serves, or only the history of a changed list.
+LoadingFault = Literal["loading_history", "loading_detectors"]
 
 
 class CommitDelays:
@@ -72,7 +76,7 @@ class Health:
         self.isolated_handover_time = -math.inf  # at which it last handed over for that
         self.start_failure_time = -math.inf  # at which its worker last failed to start an engine
         self.lacks_weights = False  # that the committed settings name
-        self.is_loading = False  # its worker lacks a block of the current detectors
+        self.loading_fault: LoadingFault | None = None
         self.corruption_time = -math.inf  # at which a store was last known to be corrupt
 
     def observe_worker(self, time: float) -> None:
@@ -111,14 +115,14 @@ class Health:
             return "worker_stalled"
         if not self.can_start_engine(now):
             return "worker_stalled"
-        return "loading_history" if self.is_loading else None
+        return self.loading_fault
 
     def can_start_engine(self, now: float) -> bool:
         return not (self.lacks_weights or now - self.start_failure_time < self._timeout_s)
 
     def get_recent_fault(self, now: float) -> Fault | None:
-        """Return why this replica would be a poor successor."""
-        if fault := self.get_present_fault(now):
+        """Return why this replica would be a poor successor. Of several faults, it is the worst."""
+        if (fault := self.get_present_fault(now)) != self.loading_fault:
             return fault
         if now - self.corruption_time < FAULT_RETENTION_S:
             return "store_corrupt"
@@ -126,6 +130,8 @@ class Health:
             return "worker_stalled"
         if now - self.start_failure_time < START_FAILURE_RETENTION_S:
             return "worker_stalled"
+        if self.loading_fault:
+            return self.loading_fault
         is_slow = now - self._slow_write_time < FAULT_RETENTION_S
         if is_slow or now - self.write_time > SLOW_WRITE_S:
             return "slow_disk"

@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 Fault = Literal[
     "awaits_snapshot",
     "disk_failed",
+    "loading_detectors",
     "loading_history",
     "no_neighbors",
     "slow_disk",
