@@ -129,21 +129,25 @@ def read_flow(replica, timestamp=START):
 
 
 @pytest.mark.parametrize(
-    ("is_takeover", "is_loaded", "has_new_detectors", "expected_counts"),
+    ("is_takeover", "is_serving", "is_loaded", "has_new_detectors", "expected_counts"),
     [
-        (True, False, False, [0, 1]),
-        (True, True, True, [0, 1]),
-        (True, True, False, [1, 1]),
-        (False, False, False, [1, 1]),
+        (True, True, False, False, [0, 1]),
+        (True, True, True, True, [0, 1]),
+        (True, True, True, False, [1, 1]),
+        (False, True, False, False, [1, 1]),
+        (True, False, False, False, [1, 1]),
+        (True, False, True, True, [1, 1]),
     ],
 )
 def test_loading_successor_keeps_the_inherited_forecast_for_a_while(
-    monkeypatch, is_takeover, is_loaded, has_new_detectors, expected_counts
+    monkeypatch, is_takeover, is_serving, is_loaded, has_new_detectors, expected_counts
 ):
     runtime, start_counts = Mock(network=None, has_outdated_detectors=has_new_detectors), []
     runtime.loader.history.blocks = [Mock(is_loaded=is_loaded)]
     runtime.engine.recovery.remembered_record.epoch = 0
-    role = ReplicaRole(Mock(call_method=lambda _: is_takeover), Mock(), runtime, Mock(), Mock())
+    service = Mock(node=Mock(is_takeover=is_takeover), lease=Mock() if is_serving else None)
+    channel = Mock(call_method=lambda method: method(Mock(_service=service)))
+    role = ReplicaRole(channel, Mock(), runtime, Mock(), Mock())
     role.get_lease, role._can_start_engine, role.role_changed = lambda: (1, 99.0), bool, Mock()
     monkeypatch.setattr("splitcast.replica.role.request_maintenance", list)
     for now in (0.0, 15.0):

@@ -273,6 +273,10 @@ class Replica(ForecastSource):
     def is_takeover(self) -> bool:
         return self._service.node.is_takeover
 
+    def has_inherited_forecast(self) -> bool:
+        """Return whether this new trainer serves a recent forecast of its predecessor."""
+        return self._service.node.is_takeover and self._service.lease is not None
+
     def find_last_step(self) -> Step | None:
         return self._service.node.log.find_last_step()
 

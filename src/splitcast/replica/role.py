@@ -171,8 +171,8 @@ class ReplicaRole(RoleListener):
         """Until a loaded voter takes over, the predecessor's forecast is better than null ones."""
         if self._loading_fault:
             if self._start_time[0] != epoch:
-                delay_s = LOADING_DELAY_S if self._channel.call_method(Replica.is_takeover) else 0
-                self._start_time = epoch, read_monotonic() + delay_s
+                is_serving = self._channel.call_method(Replica.has_inherited_forecast)
+                self._start_time = epoch, read_monotonic() + (LOADING_DELAY_S if is_serving else 0)
             if read_monotonic() < self._start_time[1]:
                 return False
         return self._can_start_engine(configuration)
