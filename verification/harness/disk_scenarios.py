@@ -9,6 +9,7 @@ from contextlib import AbstractContextManager, ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 
+from verification.checks.responses import SERVING
 from verification.client import SiteClient
 from verification.clock import get_time
 from verification.harness.deployment import (
@@ -46,7 +47,7 @@ def revert_state(site: Site) -> None:
 def start_without_neighbors(deployment: Deployment, sites: list[Site], duration_s: float) -> None:
     """Start sites that must catch up, and cut them off from all others for duration_s.
 
-    A site that has not answered by then misses a time limit, and stays cut off until it does.
+    A site that has not answered by then fails the run, and stays cut off until it does.
     """
     statuses = {site.site_id: [] for site in sites}
 
@@ -71,7 +72,7 @@ def start_without_neighbors(deployment: Deployment, sites: list[Site], duration_
         problem = (200 in codes or codes[-1] != 503) and f"statuses {codes}"
         deployment.add_result("P5", description, site, problem)
         problem = site.site_id in late_ids and f"not within {duration_s} s"
-        deployment.add_result("target", "such a site starts to answer in time", site, problem)
+        deployment.add_result(SERVING, "such a site starts to answer in time", site, problem)
 
 
 def cut_power(deployment: Deployment, duration_s: float) -> None:

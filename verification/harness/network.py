@@ -62,7 +62,7 @@ class Network:
     def partition_sites(self, sites: list[Site], one_way: bool = False) -> Iterator[None]:
         """Silently drop what sites send to other sites and relays.
 
-        Unless one_way, also drop what other sites send to them.
+        Unless one_way, also drop what other sites and relays send to them.
         """
         side, relays = format_addresses(sites), "{" + ", ".join(RELAY_ADDRESSES) + "}"
         commands = [
@@ -73,7 +73,11 @@ class Network:
             f"add rule ip partition relays ip saddr {side} ip daddr {relays} drop",
         ]
         if not one_way:
-            commands.append(f"add rule ip partition peers ip daddr {side} ip saddr != {side} drop")
+            commands += [
+                f"add rule ip partition peers ip daddr {side} ip saddr != {side} drop",
+                "add chain ip partition replies { type filter hook output priority 0; }",
+                f"add rule ip partition replies ip saddr {relays} ip daddr {side} drop",
+            ]
         run_command("nft", "-f", "-", script="\n".join(commands))
         try:
             yield
