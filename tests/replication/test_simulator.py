@@ -763,3 +763,17 @@ def test_replica_with_an_empty_disk_awaits_a_snapshot_and_reports_no_corruption(
         faults.add(emptied.core.node.health.get_recent_fault(emptied.read_clock(site.time)))
     assert "awaits_snapshot" in faults and "store_corrupt" not in faults
     assert not emptied.core.applier.has_lost_stores
+
+
+def test_stalling_workers_cause_no_election_while_all_replicas_load():
+    """Each worker stalls for 3 of every 9 s, so none is a better trainer than another."""
+    site, run_until, voters = start_site(duration_s=200)
+    for voter in voters[::-1]:
+        voter.core.node.health.loading_fault = "loading_history"
+        run_until(site.time + 0.5)
+    epochs = set()
+    for index in range(1, 25):
+        voters[index % 3].worker_stall_end = site.time + 3
+        run_until(site.time + 3)
+        epochs.add(max(voter.core.node.log.vote.epoch for voter in voters))
+    assert len(epochs) == 1
