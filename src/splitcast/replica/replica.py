@@ -37,8 +37,8 @@ from splitcast.replication import leases
 from splitcast.replication.applier import InstallSnapshot
 from splitcast.replication.configuration import Configuration
 from splitcast.replication.core import Ready, ReplicaCore, TrainerLease
-from splitcast.replication.log import StoreMark
 from splitcast.replication.health import LoadingFault
+from splitcast.replication.log import StoreMark
 from splitcast.replication.messages import STORAGE_FAULTS, EncodedForecast, Group, Step
 from splitcast.schema.replication_status import ReplicationStatus
 from splitcast.schema.status import SiteStatus
