@@ -76,3 +76,12 @@ The guess was that the servers' time slice of 0.1 ms lets them interrupt each ot
 
 The cost depends on the host far more than on the code. On two EPYC VMs with 32 MB of L3 cache, the same load's servers took 10.3 and 11.1 of 16 cores, against 7.7 on the Xeon.
 Both runs collapsed, and the second one's vCPUs waited 328 s for the host.
+
+## The first run that nearly held
+This is one run of f02fafbb on the Xeon, with `--site-cpus 0-15 --client-cpus 16-29 --start-cpus 0-31 --processes 10 --duration 120 --warmup 30`. A few idle-priority processes ran beside it.
+It used 11.8 cores, with a p99 of 1.7 ms, no error in 12 million requests, and 96.7% of the slowest site's updates. It failed two rows.
+
+- **The neighbors used were 95.5%.** The hub has four fifths of that measure's weight, and 6% of its responses were local-only. Two thirds of those fell into the 7 s after it added a detector.
+- **The worst edge had 5.6 batches a minute,** and the hub's edges applied only 60% of its gradients. A hub of 300 detectors has never shown that, because it can answer a batch in any of its 8 uses.
+  One of 170 blocks trains on an edge in 8 consecutive steps, so each gradient has one chance. The outbox serves the edge that has waited longest, which put every gradient but the first
+  behind all embeddings, and a step that follows a slow one has few bytes. Such gradients now go first. An embedding can wait for a whole set.

@@ -7,9 +7,10 @@ from msgspec.structs import replace
 
 from splitcast.protocol.batch_schedule import SET_LENGTH, get_batch_number
 from splitcast.protocol.budget import FRAME_OVERHEAD
-from splitcast.protocol.codec import FrameEncoder
+from splitcast.protocol.codec import MESSAGE_SIZES, FrameEncoder
 from splitcast.protocol.messages import EdgeRates, Message
 from splitcast.protocol.peer_protocol import SendWindow
+from splitcast.protocol.rates import RENEWAL_FRAME_COST
 from splitcast.simulation.digest_model import ObservedDigestModel
 from tests.support.engine import FIRST, INCARNATION, SECOND, START_WALL, EngineDriver
 from tests.support.frames import GRADIENT, LIVE, RENEWAL, TRAINING, create_message
@@ -138,3 +139,25 @@ def test_request_for_other_rates_never_delays_a_step(leaf):
     step_time = leaf.engine.get_next_step_time()
     leaf.deliver_frame(FIRST, terms=replace(leaf.get_terms(FIRST), rates=EdgeRates()))
     assert leaf.engine.get_next_step_time() == pytest.approx(step_time)
+
+
+def test_large_site_sends_its_only_gradient_before_an_embedding_that_can_wait(leaf, monkeypatch):
+    """Each step has the bytes for a gradient or for an embedding, and not for both."""
+    model, train_batch = leaf.engine.model, leaf.engine.model.train_batch
+
+    def train_in_one_cycle(*arguments):
+        result = train_batch(*arguments)
+        result.has_gradient[:] = leaf.engine._last_slot // 8 % 8 == 3
+        return result
+
+    monkeypatch.setattr(model, "train_batch", train_in_one_cycle)
+    leaf.run_steps(SET_LENGTH)
+    for lead in range(1, 9):
+        fields = {"lead": lead, "is_shared": True}
+        leaf.deliver_frame(FIRST, create_message(TRAINING, leaf.step, START_WALL, **fields))
+    window = SendWindow([FIRST], RENEWAL_FRAME_COST + MESSAGE_SIZES[TRAINING])
+    small_window = SendWindow([FIRST], RENEWAL_FRAME_COST)
+    frames = [run_step(leaf, small_window if i < 24 else window) for i in range(SET_LENGTH)]
+    kinds = [item.kind for each in frames if each for item in each[FIRST].messages]
+    assert kinds.count(GRADIENT) == 8
+    assert kinds.count(TRAINING) >= 8

@@ -257,7 +257,9 @@ class Outbox:
         for frame in self.frames.values():
             edge = frame.edge
             if edge.gradients:
-                offers.append((False, edge.gradient_step, frame, None))
+                # An embedding can wait for a later step, but a large site has no other gradient.
+                is_only = _is_trained_in_turns(edge, step)
+                offers.append((False, -math.inf if is_only else edge.gradient_step, frame, None))
             early_steps = edge.embedding_step + edge.rates.batch_interval - step
             if edge.shares_batches:
                 is_extra = early_steps > edge.rates.frame_interval
@@ -306,11 +308,12 @@ class Outbox:
 def _is_answer_due(edge: OutboundEdge, step: int) -> bool:
     """Return whether the use of a shared batch at `step` may give that batch's one gradient."""
     cycle, position = divmod(step % SET_LENGTH, CYCLE_LENGTH)
-    return (
-        cycle >= (edge.offset - position) % LIVE_CYCLE_COUNT
-        # A large site trains on an edge in only some cycles, so it cannot await its turn.
-        or step <= edge.untrained_step + 2 * SET_LENGTH
-    )
+    return cycle >= (edge.offset - position) % LIVE_CYCLE_COUNT or _is_trained_in_turns(edge, step)
+
+
+def _is_trained_in_turns(edge: OutboundEdge, step: int) -> bool:
+    """A large site trains on an edge in only some cycles, so it cannot await a later use."""
+    return step <= edge.untrained_step + 2 * SET_LENGTH
 
 
 def _get_later_use(batch_step: int, step: int) -> int:
