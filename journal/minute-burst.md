@@ -59,7 +59,7 @@ rows out of a day's summary would avoid that, but changes the masks slightly.
 
 ## The burst in 0.7.0
 
-**Problem.** The target is 12 ms per site. **It is missed:** the changes below take the worker from 25 to 16 ms.
+**Problem.** The target is 12 ms per site. **It is missed:** the changes below take the worker from 25.5 to 17.2 ms (4 minutes), and from 24.6 to 15.9 ms in 8 minutes of a version that released less memory.
 
 **Method.** `python -m benchmarks.minute_burst` ran the old and the new code at the same time, with 50 sites on one core each, on a busy machine. Single minutes vary by 5 ms, because
 the preparation of batches falls into some of them. `experiments/burst_parts/` adds timers to a few functions. Timers on every function, as in [step-profile.md](step-profile.md), had given 31 ms for the same old code.
