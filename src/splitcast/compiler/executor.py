@@ -4,27 +4,29 @@ A step runs with cold caches, where a NumPy call costs several times its arithme
 journal/generated-loops.md has the gains.
 """
 
+import ctypes
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import cache, partial
 from itertools import starmap
 from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
+from numpy.lib.array_utils import byte_bounds
 from numpy.typing import DTypeLike
 
 from splitcast.compiler import plan
 from splitcast.compiler.instructions import InstructionEncoder
 from splitcast.compiler.loops import Target, list_supported_targets
 from splitcast.compiler.machine_code import load_entry_point
-from splitcast.compiler.trace import Array, Trace, get_address
+from splitcast.compiler.trace import Array, Buffer, Trace, get_address
 
-MAX_PROGRAM_COUNT = 1024  # per function. One takes 2 to 30 KB.
+MAX_PROGRAM_COUNT = 1024  # per function. One takes 2 to 60 KB.
+CONSTANT_ALIGNMENT = 16
 
 _get_signature = attrgetter("shape", "dtype")
 _get_encoder = cache(InstructionEncoder)
-_ANCHOR = np.zeros(1, np.uint8)  # the argument from whose address that of a constant is counted
 _ITEMS_OFFSET = tuple.__basicsize__
 
 
@@ -38,13 +40,19 @@ _workspace = _Workspace()
 
 
 class Program(NamedTuple):
-    """The instructions of a function for inputs of certain shapes and types."""
+    """The instructions of a function for inputs of certain shapes and types. It has no address."""
 
-    run_table: Callable[[int], None]  # takes the address of the arguments in a tuple
+    table: bytes
+    constants: bytes
     workspace_size: int
     written_indexes: list[int]  # of the inputs
     output_signatures: list[tuple[tuple[int, ...], DTypeLike]]
-    referenced_arrays: list[Array]  # the table and the constants
+
+
+class _LoadedProgram(NamedTuple):
+    run_table: Callable[[int], None]  # takes the address of the arguments in a tuple
+    constants: Array
+    program: Program
 
 
 class CompiledFunction:
@@ -59,25 +67,38 @@ class CompiledFunction:
         self, function: Callable[..., Sequence[Array]], target: Target | None = None
     ) -> None:
         self._function, self._target = function, target or list_supported_targets()[0]
-        self._programs: dict[object, Program] = {}  # by the inputs' shapes, types and names
+        self._programs: dict[object, _LoadedProgram] = {}  # by the inputs' shapes, types and names
 
     def run(self, *inputs: Array, **named_inputs: Array) -> list[Array]:
         inputs += (*named_inputs.values(),)
-        program = self._programs.get(key := (*map(_get_signature, inputs), *named_inputs))
-        if program is None:
-            if len(self._programs) >= MAX_PROGRAM_COUNT:
-                self._programs.clear()
-            program = self._programs[key] = self._build_program(inputs, list(named_inputs))
-        run_table, workspace_size, written_indexes, output_signatures, _ = program
+        loaded = self._programs.get(key := (*map(_get_signature, inputs), *named_inputs))
+        if loaded is None:
+            loaded = self.add_program(key, self._build_program(inputs, list(named_inputs)))
+        run_table, constants, (_, _, workspace_size, written_indexes, output_signatures) = loaded
         for index in written_indexes:
             if not inputs[index].flags.carray:
                 raise ValueError(f"input {index} is written, but read-only or not contiguous")
         if len(memory := _workspace.memory) < workspace_size:
             memory = _workspace.memory = allocate_aligned(workspace_size, np.uint8)
         outputs = [*starmap(np.empty, output_signatures)]
-        arguments = (_ANCHOR, memory, *map(np.ascontiguousarray, inputs), *outputs)
+        arguments = (constants, memory, *map(np.ascontiguousarray, inputs), *outputs)
         run_table(id(arguments) + _ITEMS_OFFSET)
         return outputs
+
+    def get_programs(self) -> dict[object, Program]:
+        """Return them by the keys of `add_program`."""
+        return {key: loaded.program for key, loaded in self._programs.copy().items()}
+
+    def add_program(self, key: object, program: Program) -> _LoadedProgram:
+        """`program` must be of an equal function, for the same target."""
+        if len(self._programs) >= MAX_PROGRAM_COUNT:
+            self._programs.clear()
+        table, constants = (
+            np.frombuffer(data, np.uint8) for data in (program.table, program.constants)
+        )
+        run_table = partial(load_entry_point(self._target), get_address(table), table.nbytes)
+        loaded = self._programs[key] = _LoadedProgram(run_table, constants, program)
+        return loaded
 
     def _build_program(self, examples: Sequence[Array], names: list[str]) -> Program:
         """`names` are those of the last `examples`."""
@@ -90,20 +111,31 @@ class CompiledFunction:
         calls = plan.remove_copies(plan.fuse_additions(plan.remove_unused_calls(trace.calls)))
         spans = plan.allocate_temporaries(calls)
 
-        constants = {x.buffer for call in calls for x in call.views if x.buffer.role == "constant"}
-        anchor_address = get_address(_ANCHOR)
-        locations = {buffer: (0, buffer.address - anchor_address) for buffer in constants}
+        buffers = dict.fromkeys(view.buffer for call in calls for view in call.views)
+        constants, offsets = _pack_constants(item for item in buffers if item.role == "constant")
+        locations = {buffer: (0, offset) for buffer, offset in offsets.items()}
         locations |= {buffer: (1, span.start) for buffer, span in spans.items()}
         locations |= {item.buffer: (index, 0) for index, item in enumerate(inputs + outputs, 2)}
         table = _get_encoder(self._target).encode_calls(calls, locations)
         written = {call.views[0].buffer for call in calls}
         return Program(
-            partial(load_entry_point(self._target), get_address(table), table.nbytes),
+            table.tobytes(),
+            constants,
             max((span.stop for span in spans.values()), default=0),
             [index for index, item in enumerate(inputs) if item.buffer in written],
             list(map(_get_signature, outputs)),
-            [table, *(buffer.array for buffer in constants)],
         )
+
+
+def _pack_constants(buffers: Iterable[Buffer]) -> tuple[bytes, dict[Buffer, int]]:
+    """Return a copy of the memory of `buffers`, and the offset of each one's `address` in it."""
+    content, offsets = bytearray(), {}
+    for buffer in buffers:
+        start, stop = byte_bounds(buffer.array)
+        content += bytes(-len(content) % CONSTANT_ALIGNMENT)
+        offsets[buffer] = len(content) + buffer.address - start
+        content += ctypes.string_at(start, stop - start)
+    return bytes(content), offsets
 
 
 def allocate_aligned(size: int, dtype: DTypeLike) -> Array:

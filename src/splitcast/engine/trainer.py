@@ -6,7 +6,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from splitcast.compiler.executor import CompiledFunction
+from splitcast.compiler.shared_functions import compile_function
 from splitcast.engine.neighbor import Neighbor
 from splitcast.engine.shedding import UpdateShedder
 from splitcast.engine.stash import Stash, StashEntry
@@ -58,8 +58,8 @@ def _quantize_batches(**batches: Floats) -> list[NDArray[np.int8]]:
 
 
 # Each converts the rows of all neighbors at once.
-_dequantize = CompiledFunction(_dequantize_batches).run
-_quantize = CompiledFunction(_quantize_batches).run
+_dequantize = compile_function(_dequantize_batches).run
+_quantize = compile_function(_quantize_batches).run
 
 
 class SplitTrainer:

@@ -7,7 +7,7 @@ from typing import Any, cast
 
 import numpy as np
 
-from splitcast.compiler.executor import CompiledFunction
+from splitcast.compiler.shared_functions import compile_function
 from splitcast.history.baselines import predict_typical
 from splitcast.history.congestion import CONGESTED_RATIO
 from splitcast.history.history import History
@@ -64,7 +64,7 @@ def _trace_trunk(attention: Floats, *arrays: Floats, **weights: Floats) -> Membe
     return network.run_trunk(weights, cast(Inputs, inputs), attention)
 
 
-_run_trunk = CompiledFunction(_trace_trunk).run
+_run_trunk = compile_function(_trace_trunk).run
 
 
 class BlockNetwork:

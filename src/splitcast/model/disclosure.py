@@ -18,7 +18,7 @@ from typing import NamedTuple, Protocol
 
 import numpy as np
 
-from splitcast.compiler.executor import CompiledFunction
+from splitcast.compiler.shared_functions import compile_function
 from splitcast.model.config import ModelConfig
 from splitcast.model.features import Inputs
 from splitcast.schema.arrays import Booleans, Floats, Integers
@@ -193,7 +193,7 @@ def _compute_pooling(
     return Pooling(membership * (factors * is_live), expectations @ membership * factors)
 
 
-_compiled_pooling = CompiledFunction(_compute_pooling)
+_compiled_pooling = compile_function(_compute_pooling)
 
 
 def _is_hidden(counts: Floats, busy_counts: Floats, min_sizes: Floats) -> Booleans:

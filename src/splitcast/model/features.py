@@ -7,13 +7,12 @@ The profile here is a fixed average of the earlier days, and a deviation is a di
 import math
 from collections.abc import Iterable
 from dataclasses import dataclass, fields
-from functools import cache, partial
 from itertools import accumulate
 
 import numpy as np
 
-from splitcast.compiler.executor import CompiledFunction
 from splitcast.compiler.padding import pad_columns
+from splitcast.compiler.shared_functions import compile_function
 from splitcast.history.congestion import CONGESTED_RATIO
 from splitcast.model.window import (
     COLUMN_COUNT,
@@ -139,7 +138,7 @@ class Inputs:
 def build_inputs(window: Window, levels: Levels, block_count: int) -> Inputs:
     """The compiled function gets one row at a time, so that its temporaries stay in the cache."""
     grid, angles = window.grid, window.day_fractions[:, None] * _HARMONICS
-    function = _compile_inputs(window.quantity, grid.rows_per_bin, grid.bin_s)
+    function = compile_function(_trace_inputs, window.quantity, grid.rows_per_bin, grid.bin_s)
     waves = np.concatenate([np.sin(angles), np.cos(angles)], 1)
     lags, weekdays = window.lags.astype(np.float32), window.weekdays.astype(np.float32)
     covariates = {str(x): y for x, y in enumerate(window.covariates) if y is not None}
@@ -168,11 +167,6 @@ def build_inputs(window: Window, levels: Levels, block_count: int) -> Inputs:
     by_block = inputs.day_features.reshape(*inputs.day_features.shape[:3], block_count, -1)
     by_block[:, 12:] = np.add.reduce(by_block[:, 3:5], -1, keepdims=True) / by_block.shape[-1]
     return inputs
-
-
-@cache
-def _compile_inputs(quantity: Quantity, rows_per_bin: int, bin_s: int) -> CompiledFunction:
-    return CompiledFunction(partial(_trace_inputs, quantity, rows_per_bin, bin_s))
 
 
 def _trace_inputs(

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.compiler.executor import CompiledFunction
+from splitcast.compiler.shared_functions import compile_function
 from splitcast.model import network
 from splitcast.model.blend import BlendWeights, MemberForecasts
 from splitcast.model.block_network import BlockInputs, BlockNetwork
@@ -131,4 +131,4 @@ def _trace_members(
     return [*(item.mT for item in served), members, sides, np.concatenate(logits, 0)]
 
 
-_run_members = CompiledFunction(_trace_members).run
+_run_members = compile_function(_trace_members).run

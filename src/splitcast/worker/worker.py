@@ -5,6 +5,7 @@ import os
 import threading
 from contextlib import suppress
 
+from splitcast.compiler.shared_functions import count_programs, export_programs, import_programs
 from splitcast.errors import InputError, SplitcastError, StorageError
 from splitcast.http.request_parser import Request
 from splitcast.ipc.channel import Channel
@@ -55,6 +56,9 @@ class Worker(WorkerInterface):
         self._settings_path = os.fsencode(configuration.directory / SETTINGS_FILE)
         self._post_configuration_lock = threading.Lock()
         self._channel = channel
+        if programs := channel.call_method(ServerInterface.get_programs):
+            import_programs(programs)
+        self._exported_program_count = count_programs()
         self._lease_record, self._start_replica = lease_record, start_replica
         self._checkpoints = checkpoints = CheckpointStore(configuration.state_directory)
         self._readings = ReadingStore(
@@ -118,7 +122,13 @@ class Worker(WorkerInterface):
 
     def maintain_readings(self) -> None:
         maintenance = Maintenance(self._backend, self._runtime, self._readings, self._monitor)
-        maintenance.run_passes(self._failures, self._publisher.expire_status)
+        maintenance.run_passes(self._failures, self._finish_maintenance_pass)
+
+    def _finish_maintenance_pass(self) -> None:
+        self._publisher.expire_status()
+        if (program_count := count_programs()) != self._exported_program_count:
+            self._exported_program_count = program_count
+            self._channel.send_notification(ServerInterface.set_programs, export_programs())
 
     def _store_pull(self, source: str, message: StoreSubmission) -> None:
         backend = self._backend

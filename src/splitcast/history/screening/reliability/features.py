@@ -5,12 +5,11 @@ residual since the detector's previous bin with readings.
 """
 
 import math
-from functools import cache, partial
 from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.compiler.executor import CompiledFunction
+from splitcast.compiler.shared_functions import compile_function
 from splitcast.history.screening.reliability.groups import run_groups
 from splitcast.history.screening.reliability.network import FEATURE_COUNT, run_recurrence
 from splitcast.history.screening.reliability.profile import PEER_COUNT, Hours, Profile
@@ -69,7 +68,7 @@ def describe_bins(bins: Bins, profile: Profile, averages: Floats) -> Description
     peers = shared.take(profile.peers.ravel(), axis=2).reshape(len(hours), -1, width)
     site_medians = compute_quantiles(residuals.T, (0.5,))[0].repeat(width).reshape(-1, 1, width)
     (features, outcomes, masks), averages = run_groups(
-        _compile_description(bins.duration_s, bins.row_count, bins.is_speed),
+        compile_function(_trace_description, bins.duration_s, bins.row_count, bins.is_speed),
         [bins.means, logs[:, None], shared[..., :width], site_medians, hours, peers],
         averages,
         profile.offset,
@@ -78,11 +77,6 @@ def describe_bins(bins: Bins, profile: Profile, averages: Floats) -> Description
     )
     is_judged, is_exempt, is_distant, is_recurring = masks.swapaxes(0, 1)
     return Description(features, is_judged, outcomes, is_exempt, is_distant, is_recurring, averages)
-
-
-@cache
-def _compile_description(duration_s: int, row_count: int, is_speed: bool) -> CompiledFunction:
-    return CompiledFunction(partial(_trace_description, duration_s, row_count, is_speed))
 
 
 def _trace_description(

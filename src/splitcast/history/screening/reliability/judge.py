@@ -8,7 +8,7 @@ detour. journal/reading-reliability.md has the measurements of the constants.
 
 import numpy as np
 
-from splitcast.compiler.executor import CompiledFunction
+from splitcast.compiler.shared_functions import compile_function
 from splitcast.history.screening.reliability import network
 from splitcast.history.screening.reliability.doubts import EARLIER_DAYS, TODAY, YESTERDAY, Doubts
 from splitcast.history.screening.reliability.features import Description
@@ -33,7 +33,7 @@ def _trace_network(features: Floats, states: Floats) -> list[Floats]:
     return [np.concatenate([memory[:, None] for memory in memories], 1), logits]
 
 
-_compiled_network = CompiledFunction(_trace_network)
+_compiled_network = compile_function(_trace_network)
 
 
 def begin_day(doubts: Doubts, bin_s: int) -> Doubts:

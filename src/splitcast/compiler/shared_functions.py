@@ -1,0 +1,51 @@
+"""The compiled functions that a whole process shares, and the transfer of their programs.
+
+Tracing them is a third of a worker's start. So a worker gives their programs to its server, which
+passes them to each successor. All run one pinned release on one machine, so none can be outdated.
+"""
+
+import io
+import pickle
+import zlib
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any
+
+import numpy as np
+
+from splitcast.compiler.executor import CompiledFunction
+from splitcast.compiler.trace import Array
+
+_Function = Callable[..., Sequence[Array]]
+
+_functions: dict[tuple[_Function, tuple[str | int, ...]], CompiledFunction] = {}
+
+
+class _Pickler(pickle.Pickler):
+    def reducer_override(self, item: object) -> Any:
+        """Restore NumPy's own instance of a dtype. A copy compares and dispatches more slowly."""
+        return (np.dtype, (item.str,)) if isinstance(item, np.dtype) else NotImplemented
+
+
+def compile_function(function: _Function, *parameters: str | int) -> CompiledFunction:
+    """Return the process's only instance for a module-level `function` and its first arguments."""
+    if (key := (function, parameters)) not in _functions:
+        _functions.setdefault(key, CompiledFunction(partial(function, *parameters)))
+    return _functions[key]
+
+
+def count_programs() -> int:
+    return sum(len(compiled.get_programs()) for compiled in _functions.copy().values())
+
+
+def export_programs() -> bytes:
+    programs = {key: compiled.get_programs() for key, compiled in _functions.copy().items()}
+    _Pickler(stream := io.BytesIO()).dump(programs)
+    return zlib.compress(stream.getbuffer(), 1)
+
+
+def import_programs(content: bytes) -> None:
+    """`content` is from `export_programs` of the same release and processor. It is not checked."""
+    for (function, parameters), programs in pickle.loads(zlib.decompress(content)).items():
+        for key, program in programs.items():
+            compile_function(function, *parameters).add_program(key, program)
