@@ -39,6 +39,14 @@ def test_holidays_a_season_and_a_detector_with_quiet_weekends_are_not_flagged():
     assert feed.compute_flagged_share(MONDAY, 20 * HOUR_S) == 0
 
 
+@pytest.mark.parametrize(("friday", "saturday", "sunday"), [(1, 2.5, 1), (1.5, 1, 1), (1.5, 2, 1)])
+def test_road_with_its_own_weekly_pattern_is_not_flagged_after_two_weeks(friday, saturday, sunday):
+    feed = Feed(MONDAY, MONDAY + 29 * DAY_S, 8, compute_commuter_rates, interval_s=900)
+    factors = np.array([1, 1, 1, 1, friday, saturday, sunday])[(feed.times - MONDAY) // DAY_S % 7]
+    feed.flow[:, 0] = feed.generator.poisson(compute_commuter_rates(feed.times) * factors)
+    assert feed.compute_flagged_share(MONDAY + 15 * DAY_S, 20 * HOUR_S) == 0
+
+
 def test_commuter_road_of_a_site_that_begins_on_a_holiday_is_not_flagged():
     feed = Feed(MONDAY, MONDAY + 12 * DAY_S, 8, interval_s=900)
     hours = feed.times % DAY_S // HOUR_S

@@ -7,7 +7,7 @@ Arrays are [2, D] unless noted: the target, and speed beside another target.
 
 import numpy as np
 
-from splitcast.history.screening.envelope import Envelope
+from splitcast.history.screening.envelope import MIN_DAY_COUNT, Envelope
 from splitcast.history.screening.reference import Reference
 from splitcast.schema.arrays import (
     Booleans,
@@ -20,7 +20,9 @@ from splitcast.schema.quantities import Quantity
 from splitcast.schema.time_grid import DAY_S, HOUR_S
 
 FACTORS: dict[Quantity, float] = {"flow": 1.15, "speed": 1.1, "occupancy": 2.0}
-MIN_RANGE_DAYS, MAX_RANGE_DAYS = 2, 11  # of a day type, after which its range applies; is frozen
+# Workdays; weekend days. The first of each is not learned, and a Saturday can be unlike a Sunday.
+COMPLETE_RANGE_DAYS = (2, 3)
+MAX_RANGE_DAYS = 11  # of a day type, after which its range is frozen
 MIN_OUTSIDE_DAYS = 2  # in a row, for a flag
 FLAG_END_S = 2 * DAY_S + HOUR_S  # after a flagged day's start; the next day is checked before then
 MIN_HOUR_COUNT = 8  # with readings, for a daily level
@@ -67,17 +69,22 @@ def check_daily_levels(
     margins = np.log([[FACTORS[target]], [FACTORS["speed"]]]) * (
         1 + 3 / np.maximum(counts - 1.0, 1)
     )
-    is_inside = excess <= margins / np.where(envelope.outside_day_counts >= MIN_OUTSIDE_DAYS, 2, 1)
-    # A day type without a range continues a doubt, if the other type has one that can end it.
-    has_ranges, has_level = day_counts >= MIN_RANGE_DAYS, np.isfinite(levels)
-    is_continued = (is_doubted | (envelope.outside_day_counts > 0)) & has_ranges.any(axis=1)
-    is_outside = has_level & np.where(has_ranges[:, day_type], ~is_inside, is_continued)
+    was_flagged = envelope.outside_day_counts >= MIN_OUTSIDE_DAYS
+    is_inside = excess <= margins / np.where(was_flagged, 2, 1)
+    # An incomplete range only continues a doubt or a flag, and only if some range can end that.
+    # One outside day suffices only in the first week, or a busy Friday would block every weekend.
+    is_first_week = envelope.day_counts.max(axis=1) <= MIN_DAY_COUNT
+    is_continued = is_doubted | was_flagged | is_first_week & (envelope.outside_day_counts > 0)
+    is_continued &= np.isfinite(ranges).any(axis=(1, 2))
+    has_level, complete_count = np.isfinite(levels), COMPLETE_RANGE_DAYS[day_type]
+    is_outside = has_level & ~is_inside & (is_continued | (counts >= complete_count))
     outside_counts = (envelope.outside_day_counts + is_outside) * (is_outside | ~has_level)
     is_flagged = has_readings & (outside_counts >= MIN_OUTSIDE_DAYS)
     is_new = is_flagged & (envelope.deviation_ends < start_time + DAY_S)
     first_times = start_time - (outside_counts - 1) * DAY_S
     is_learned = has_level & ~(is_outside | is_doubted) & (envelope.deviation_ends <= start_time)
-    is_learned &= (counts <= MIN_RANGE_DAYS) | (counts < MAX_RANGE_DAYS) & (excess <= margins / 2)
+    is_near = (counts < MAX_RANGE_DAYS) & (excess <= margins / 2)
+    is_learned &= is_near | (counts <= complete_count)
     # The first day of a type only counts, since its level rests on other typical values.
     np.fmin(low, own_levels, out=low, where=is_learned & (counts > 0))
     np.fmax(high, own_levels, out=high, where=is_learned & (counts > 0))

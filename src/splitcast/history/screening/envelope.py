@@ -75,8 +75,7 @@ class Envelope(NamedTuple):
     def learn_day(self, means: Floats, start_time: int) -> "Envelope":
         """Add the hourly means [2, hour, D] of the day from start_time, unless it deviates."""
         is_learned = (means >= 0) & (self.day_counts < MAX_DAY_COUNT)
-        is_inside = (self.deviation_ends <= start_time) & (self.outside_day_counts == 0)
-        is_learned &= is_inside[:, None]
+        is_learned &= (self.deviation_ends <= start_time)[:, None]
         if not is_learned.any():
             return self
         means = np.where(is_learned, np.minimum(means, MAX_FLOAT16), np.nan).astype(np.float16)

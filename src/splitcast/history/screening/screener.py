@@ -65,7 +65,7 @@ BLOCK_SIZE = 1 << 17  # readings that are screened at once, so that temporaries 
 EVENT_SHARE = 0.1  # of the typical traffic, to which a declared event may reduce a road
 EVENT_CEILING_FACTOR = 2.0  # times the site's highest ceiling, which a declared event may reach
 MIN_TRAFFIC_READINGS = 3  # masked as too high within an hour; zeros between them are no closure
-MIN_UNLEARNED_DOUBT_S = 3 * HOUR_S  # of evidence at a day's end, to keep it out of the envelope
+MIN_UNLEARNED_DOUBT_S = 3 * HOUR_S  # of evidence at a day's end, so that its level is not learned
 MIN_DECLARED_SHARE = 1 / 3  # of the detectors, for a declared event to explain a shift
 
 
@@ -344,28 +344,22 @@ class Screener:
         self, state: ScreeningState, means: Floats, start_time: int
     ) -> Envelope:
         """Check and learn the hourly means [2, hour, D] of the day that ends with state."""
-        grid, envelope = self._grid, state.envelope
-        noon = np.array([start_time + DAY_S // 2])
+        grid, noon = self._grid, np.array([start_time + DAY_S // 2])
+        # The hourly range learns a doubted day too: it may be the only weekend of its first week.
+        hour_offset = grid.get_local_hours(noon + DAY_S)[0] - HOURS // 2
+        envelope = state.envelope.learn_day(np.roll(means, hour_offset, axis=1), start_time)
+        if state.reference is None:
+            return envelope
         is_doubted = np.zeros((2, self._width), np.bool_)
         if state.doubts is not None:
             is_doubted[0] = state.doubts.evidence * grid.bin_s >= MIN_UNLEARNED_DOUBT_S
-        if state.reference is not None:
-            hour_rows = self._rows_per_day // HOURS
-            levels = compute_daily_levels(means, state.reference, self._target, hour_rows)
-            is_weekend = grid.get_weekdays(grid.convert_to_local(noon) // DAY_S)[0] >= SATURDAY
-            has_readings = np.asarray((means >= 0).any(axis=1))
-            envelope = check_daily_levels(
-                envelope,
-                levels,
-                self._target,
-                start_time,
-                int(is_weekend),
-                is_doubted,
-                has_readings,
-            )
-        means = np.where(is_doubted[:, None], np.float32(np.nan), means)
-        hour_offset = grid.get_local_hours(noon + DAY_S)[0] - HOURS // 2
-        return envelope.learn_day(np.roll(means, hour_offset, axis=1), start_time)
+        hour_rows = self._rows_per_day // HOURS
+        levels = compute_daily_levels(means, state.reference, self._target, hour_rows)
+        is_weekend = grid.get_weekdays(grid.convert_to_local(noon) // DAY_S)[0] >= SATURDAY
+        has_readings = np.asarray((means >= 0).any(axis=1))
+        return check_daily_levels(
+            envelope, levels, self._target, start_time, int(is_weekend), is_doubted, has_readings
+        )
 
     def _align_summaries(
         self, row: int, confirmations: list[Period]
