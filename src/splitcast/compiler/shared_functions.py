@@ -7,7 +7,7 @@ passes them to each successor. All run one pinned release on one machine, so non
 import io
 import pickle
 import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from functools import partial
 from typing import Any
 
@@ -18,7 +18,7 @@ from splitcast.compiler.trace import Array
 
 _Function = Callable[..., Sequence[Array]]
 
-_functions: dict[tuple[_Function, tuple[str | int, ...]], CompiledFunction] = {}
+_functions: dict[tuple[_Function, tuple[Hashable, ...]], CompiledFunction] = {}
 
 
 class _Pickler(pickle.Pickler):
@@ -27,8 +27,11 @@ class _Pickler(pickle.Pickler):
         return (np.dtype, (item.str,)) if isinstance(item, np.dtype) else NotImplemented
 
 
-def compile_function(function: _Function, *parameters: str | int) -> CompiledFunction:
-    """Return the process's only instance for a module-level `function` and its first arguments."""
+def compile_function(function: _Function, *parameters: Hashable) -> CompiledFunction:
+    """Return the process's only instance for a module-level `function` and its first arguments.
+
+    Those must be immutable, picklable and compared by value.
+    """
     if (key := (function, parameters)) not in _functions:
         _functions.setdefault(key, CompiledFunction(partial(function, *parameters)))
     return _functions[key]

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from splitcast.compiler.autodiff import Tape, add_gradients, get_value
-from splitcast.compiler.executor import CompiledFunction
+from splitcast.compiler.shared_functions import compile_function
 from splitcast.model import network
 from splitcast.model.batches import BlockBatch
 from splitcast.model.network import LIVE_CHANNEL_COUNT, Attention, MemberInputs, Pairs, Slots
@@ -39,10 +39,12 @@ class OnlineMember:
     def __init__(
         self, shared_layout: ParameterLayout, term_layout: ParameterLayout, quantity_index: int
     ) -> None:
-        passes = _MemberPasses(shared_layout, term_layout, quantity_index)
-        self._compute_attention = CompiledFunction(passes.compute_attention).run
-        self._backpropagate_batch = CompiledFunction(passes.backpropagate_batch).run
-        self._backpropagate_attention = CompiledFunction(passes.backpropagate_attention).run
+        passes = _Passes(shared_layout, term_layout, quantity_index)
+        self._compute_attention = compile_function(_Passes.compute_attention, passes).run
+        self._backpropagate_batch = compile_function(_Passes.backpropagate_batch, passes).run
+        self._backpropagate_attention = compile_function(
+            _Passes.backpropagate_attention, passes
+        ).run
         self.reset_attention()
 
     def reset_attention(self) -> None:
@@ -79,14 +81,12 @@ class OnlineMember:
         return float(error_sum), slots
 
 
-class _MemberPasses:
+class _Passes(NamedTuple):
     """The functions to compile. The arguments of each start with the `Vectors`."""
 
-    def __init__(
-        self, shared_layout: ParameterLayout, term_layout: ParameterLayout, quantity_index: int
-    ) -> None:
-        self._shared_layout, self._term_layout = shared_layout, term_layout
-        self._quantity_index = quantity_index
+    shared_layout: ParameterLayout
+    term_layout: ParameterLayout
+    quantity_index: int
 
     def compute_attention(self, *arrays: Floats) -> list[Floats]:
         """Take the pairs. Return the own and the slots' scores, and zeros for their gradients."""
@@ -125,7 +125,7 @@ class _MemberPasses:
         baseline: Floats,
         *congestion: Floats,
     ) -> list[Floats]:
-        arranged = arrange_slots(embeddings, mask, self._quantity_index)
+        arranged = arrange_slots(embeddings, mask, self.quantity_index)
         channels = network.mask_slots(arranged, uses_neighbors)
         tape = Tape()
         weights = tape.watch_tensors(self._create_views(shared_weights, terms))
@@ -157,5 +157,5 @@ class _MemberPasses:
         return [(error_gradient * errors).sum(), arranged]
 
     def _create_views(self, shared: Floats, terms: Floats) -> Tensors:
-        online = select_member(self._shared_layout.create_views(shared), "online")
-        return online | self._term_layout.create_views(terms)
+        online = select_member(self.shared_layout.create_views(shared), "online")
+        return online | self.term_layout.create_views(terms)

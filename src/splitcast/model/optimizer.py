@@ -7,12 +7,12 @@ in 1/STRIDE byte per weight, and the weights in use are exactly the saved ones.
 
 import math
 from collections.abc import Sequence
-from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
 
-from splitcast.compiler.executor import CompiledFunction, allocate_aligned
+from splitcast.compiler.executor import allocate_aligned
+from splitcast.compiler.shared_functions import compile_function
 from splitcast.model.config import ModelConfig
 from splitcast.schema.array_updates import add_change, freeze_array, freeze_update, move_values
 from splitcast.schema.arrays import Floats
@@ -42,7 +42,8 @@ class Optimizer:
             allocate_aligned(len(initial), np.float32) for _ in range(4)
         )
         self._step_sizes = np.zeros(len(spans), np.float32)
-        self._update_vectors = CompiledFunction(partial(_update_vectors, spans)).run
+        bounds = tuple(span.indices(len(initial))[:2] for span in spans)
+        self._update_vectors = compile_function(_update_vectors, bounds).run
         self.resume(initial, initial, 0)
 
     def resume(self, weights: Floats, average: Floats, update_count: int) -> None:
@@ -102,7 +103,7 @@ class Optimizer:
 
 
 def _update_vectors(
-    spans: Sequence[slice],
+    bounds: Sequence[tuple[int, int]],
     iterate: Floats,
     momentum: Floats,
     variance: Floats,
@@ -126,8 +127,8 @@ def _update_vectors(
     np.sqrt(variance, out=step)
     step += EPSILON
     np.divide(momentum, step, out=step)
-    for span, step_size in zip(spans, step_sizes, strict=True):
-        np.multiply(step[span], step_size, out=step[span])
+    for (start, stop), step_size in zip(bounds, step_sizes, strict=True):
+        np.multiply(step[start:stop], step_size, out=step[start:stop])
     iterate -= step
     weights = weight_window[::STRIDE]
     return move_values(weights, iterate_window[::STRIDE] - weights)

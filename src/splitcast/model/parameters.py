@@ -21,6 +21,8 @@ SHIPPED_WEIGHTS = ("joint", "local")
 
 
 class ParameterLayout:
+    """Immutable. Two layouts are equal if they have the same `shapes` in the same order."""
+
     def __init__(self, shapes: Mapping[str, tuple[int, ...]]) -> None:
         self.shapes = shapes
         self.size = 0
@@ -28,6 +30,12 @@ class ParameterLayout:
         for name, shape in shapes.items():
             self._spans[name] = slice(self.size, self.size + math.prod(shape))
             self.size += math.prod(shape)
+
+    def __eq__(self, other: object) -> bool:
+        return type(other) is ParameterLayout and [*self.shapes.items()] == [*other.shapes.items()]
+
+    def __hash__(self) -> int:
+        return hash(tuple(self.shapes.items()))
 
     def create_views(self, vector: Floats) -> Tensors:
         return {name: vector[span].reshape(self.shapes[name]) for name, span in self._spans.items()}
