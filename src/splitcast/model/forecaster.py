@@ -56,6 +56,12 @@ class LiveEncoding:
         return self.live.is_complete
 
     @property
+    def lacks_loaded_block(self) -> bool:
+        """Whether a block has no forecast only because it has not had its turn."""
+        pairs = zip(self.live.blocks, self.live.history.blocks, strict=True)
+        return any(inputs is None and block.is_loaded for inputs, block in pairs)
+
+    @property
     def typical(self) -> Floats | None:
         return self.live.typical
 

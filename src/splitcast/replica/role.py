@@ -100,8 +100,8 @@ class ReplicaRole(RoleListener):
             return None
         if not self.epoch:
             if self._runtime.network:  # a site that has just become replicated
-                if self._runtime.get_forecast():
-                    self.publish_forecast(epoch, publish_state())
+                if (publication := publish_state()).fallback:
+                    self.publish_forecast(epoch, publication)
                 self._runtime.stop_training()
             self._runtime.load_readings()
             self._runtime.start_training(configuration, self, epoch)

@@ -6,6 +6,7 @@ from operator import attrgetter
 
 from msgspec import msgpack
 
+from splitcast.engine.engine import Engine
 from splitcast.engine.publisher import ModelInputs, PreparedForecast
 from splitcast.ipc.forecast_content import Parts
 from splitcast.ipc.publication import Publication, PublicationEncoder, encode_counters
@@ -38,6 +39,7 @@ class RecordPublisher:
         self._contents: tuple[Parts, Parts] = (), ()
         self._status, self._status_expiry = b"", 0.0
         self._status_key: object = None
+        self._published_engine: Engine | None = None  # of the last published forecast
 
     def expire_status(self) -> None:
         """Any thread may call it."""
@@ -47,7 +49,12 @@ class RecordPublisher:
         runtime, now = self._runtime, read_monotonic()
         network, publisher = runtime.network, runtime.engine.serving_publisher
         prepared = publisher.refresh_publication(now, time.time()) if network else None
+        # A new engine forecasts a few blocks at a time. Its predecessor's forecast has all of them.
+        is_new = runtime.engine is not self._published_engine
+        if is_new and prepared and prepared.inputs.encoding.lacks_loaded_block:
+            prepared = None
         if network and prepared:
+            self._published_engine = runtime.engine
             publication = self._build_publication(prepared, network, now)
         else:
             status = self._encode_status(now if network else runtime.engine, now)

@@ -91,7 +91,7 @@ class ReplicaPolicy:
         return True
 
     def share_publication(self, publication: Publication) -> None:
-        if self._role.epoch and self._runtime.engine.serving_publisher.snapshot:
+        if self._role.epoch and publication.fallback:
             self._role.publish_forecast(self._role.epoch, publication)
 
 
