@@ -31,7 +31,7 @@ class FailoverReport:
     kind: str
     site_id: str
     requests: dict[str, float]
-    success_fraction: float  # status 200 within DEADLINE_US of the scheduled time
+    success_fraction: float  # status 200 with all blocks, within DEADLINE_US of the scheduled time
     serving_gap_s: float
     training_gap_s: float
     joint_gap_s: float
@@ -61,6 +61,7 @@ def build_failover_report(timeline: Timeline, fault: Fault, site_id: str) -> Fai
     end = min(fault.end + RECOVERY_WINDOW_S, scheduled_at.max(initial=fault.end))
     requests = requests[(scheduled_at >= fault.start) & (scheduled_at < end)]
     is_successful = (requests["status"] == 200) & (requests["latency_us"] <= DEADLINE_US)
+    is_successful &= requests["defects"] & Defect.NOT_LOADED == 0
     start = fault.end if fault.kind == "majority" else fault.start - site.clock_skew_s
     first_indexes = np.sort(np.unique(site.responses["step"], return_index=True)[1])
     is_joint = site.responses["mode"] == MODES.index("joint")
