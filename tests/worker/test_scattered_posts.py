@@ -70,6 +70,37 @@ def test_zeros_of_a_dead_detector_are_deferred_and_its_recovery_is_not(site):
     assert block.deferred is None
 
 
+def test_deferred_reading_changes_no_flag_and_no_actual(site):
+    first_row, block = site.row_count, site.loader.history.blocks[0]
+    for row in range(first_row, first_row + 30):
+        post_flows(site, row, "ag", [0, 55 + row % 11])
+    post_flows(site, row := site.row_count, "g", [60])
+    origin = START + (row + 1) * INTERVAL_S
+    flags, actuals = block.get_detector_flags(origin), block.read_actuals(np.array([origin]))
+    assert flags["stuck"] == ["a"]
+    post_flows(site, row, DETECTOR_IDS[:6], [0, 58, 62, 61, 63, 59])
+    assert block.deferred
+    block.get_health(origin + INTERVAL_S)  # which replaces the cached flags
+    assert block.get_detector_flags(origin) == flags
+    np.testing.assert_array_equal(block.read_actuals(np.array([origin])), actuals)
+
+
+def test_pass_over_the_store_screens_only_the_deferred_readings_that_have_changed(site):
+    history, row = site.loader.history, site.row_count
+    post_flows(site, row, DETECTOR_IDS[:6], [60, 58, 62, 61, 63, 59])
+    site.store.write_block(
+        ReadingBlock(np.array([START + row * INTERVAL_S]), ("c",), {"flow": np.float32([[64]])}),
+        imported=True,
+    )
+    site.store._writes.clear()  # as if another process had written it
+    site.loader.load_changes()
+    assert [index for index, block in enumerate(history.blocks) if not block.deferred] == [2]
+    assert (
+        history.blocks[2].read_usable_rows(np.array([row + START // INTERVAL_S]), "flow")[0, 0]
+        == 64
+    )
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_deferred_readings_outlast_other_changes(site, monkeypatch, seed):
     monkeypatch.setattr(history_block_state, "SAVE_PERIOD_S", INTERVAL_S)

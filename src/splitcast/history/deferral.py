@@ -1,11 +1,13 @@
-"""Readings that are in a block's rings, but whose screening is deferred.
+"""Readings that wait outside a block's rings, because their screening is deferred.
 
 Screening one row costs a block as much for one detector as for all, and a large site's feed may
 send each minute in many posts. A reading may therefore wait for the block's next screening if it
 resembles its detector's last hour, so that screening is very likely to treat it like those.
-journal/scattered-posts.md has the measurements.
+In a ring, it would count as screened and found valid. journal/scattered-posts.md has the
+measurements.
 """
 
+from collections.abc import Mapping
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -35,29 +37,76 @@ class DeferredReadings:
     quantities: list[Quantity]
     limits: Floats  # [2, quantity, D] the lowest and highest deferrable reading, or NaN
     is_usable: Booleans  # [quantity, D] the detector's newest screened reading is
-    stored: Floats  # [row, quantity, D]
+    posted: Floats  # [row, quantity, D] the deferred readings, and otherwise NaN
+    stored: Floats  # [row, quantity, D] as the rings are expected to store them, with the others
     usable: Floats  # [row, quantity, D] as `read_usable_values` is expected to return them
     change_counts: Integers  # [D] of the writes that have changed `usable`
 
-    def can_defer_rows(self, rows: Integers) -> bool:
+    def add_rows(
+        self, readings: ScreenedReadings, rows: Integers, values: Mapping[Quantity, Floats]
+    ) -> "DeferredReadings | None":
+        """Return a copy with `values` [len(rows), D], or None if they must be screened now."""
         offsets = rows.item(0) - self.screened_row, rows.item(-1) - self.screened_row
-        return all(offset in DEFERRABLE_ROW_OFFSETS for offset in offsets)
-
-    def add_rows(self, readings: ScreenedReadings, rows: range) -> "DeferredReadings | None":
-        """Return a copy with the `rows` just written, or None if they must be screened now."""
-        if len(readings.means) != len(self.quantities):
+        if not all(offset in DEFERRABLE_ROW_OFFSETS for offset in offsets):
             return None
-        span = slice(rows.start - self.rows.start, rows.stop - self.rows.start)
-        written = _read_stored_values(readings, rows, self.quantities)
-        is_changed = (written != self.stored[span]) & (written >= 0)
+        indexes = rows - self.rows.start
+        new_posted, previous = self.posted[indexes], self.stored[indexes]
+        written = previous.copy()
+        for quantity, array in values.items():
+            is_present = array >= 0
+            if quantity in self.quantities:
+                index = self.quantities.index(quantity)
+                np.copyto(new_posted[:, index], array, where=is_present)
+                converted = readings.convert_values(array, quantity)
+                np.copyto(written[:, index], converted, where=is_present)
+            elif is_present.any():
+                return None
+        if readings.target == "speed" and "flow" in self.quantities:  # as `write_rows` does
+            is_empty = written[:, self.quantities.index("flow")] == 0
+            written[:, self.quantities.index("speed")][is_empty] = 0
+        is_changed = (written != previous) & (written >= 0)
         if (is_changed & ~((written >= self.limits[0]) & (written <= self.limits[1]))).any():
             return None
-        stored, usable = self.stored.copy(), self.usable.copy()
-        stored[span] = written
         is_changed &= self.is_usable
-        np.copyto(usable[span], written, where=is_changed)
+        posted, stored, usable = self.posted.copy(), self.stored.copy(), self.usable.copy()
+        posted[indexes], stored[indexes] = new_posted, written
+        usable[indexes] = np.where(is_changed, written, usable[indexes])
         change_counts = self.change_counts + is_changed.any(axis=(0, 1))
-        return replace(self, stored=stored, usable=usable, change_counts=change_counts)
+        return replace(
+            self, posted=posted, stored=stored, usable=usable, change_counts=change_counts
+        )
+
+    def get_posted_rows(self) -> tuple[Integers, dict[Quantity, Floats]]:
+        """Return the rows that have a deferred reading, and their values [row, D]."""
+        indexes = np.flatnonzero((self.posted >= 0).any(axis=(1, 2)))
+        values = dict(zip(self.quantities, self.posted[indexes].swapaxes(0, 1), strict=True))
+        return indexes + self.rows.start, values
+
+    def find_readings(
+        self, rows: Integers | range, columns: int | Integers, quantity: Quantity
+    ) -> Booleans:
+        """Return where `self.rows` have a reading. Array arguments are broadcast."""
+        indexes = np.asarray(rows, np.int64) - self.rows.start
+        inner_indexes = indexes.clip(0, len(self.rows) - 1)
+        values = self.stored[inner_indexes, self.quantities.index(quantity), columns]
+        return np.asarray((values >= 0) & (indexes == inner_indexes))
+
+    def compare_rows(
+        self, readings: ScreenedReadings, rows: Integers, values: Mapping[Quantity, Floats]
+    ) -> Booleans:
+        """Return the `rows` that would change a reading, whether it is deferred or not."""
+        indexes = rows - self.rows.start
+        inner_indexes = indexes.clip(0, len(self.rows) - 1)
+        is_inside, others = (indexes == inner_indexes)[:, None], dict(values)
+        is_changed, has_other = np.zeros((2, len(rows)), np.bool_)
+        for quantity, array in values.items():
+            if quantity in self.quantities:
+                posted = self.posted[inner_indexes, self.quantities.index(quantity)]
+                is_deferred = is_inside & (posted >= 0)
+                is_changed |= (is_deferred & (array >= 0) & (array != posted)).any(axis=1)
+                others[quantity] = np.where(is_deferred, np.float32(np.nan), array)
+            has_other |= (others[quantity] >= 0).any(axis=1)
+        return np.asarray(is_changed | has_other & readings.compare_rows(rows, others, range(0))[0])
 
     def restart_deferral(
         self, readings: ScreenedReadings, version: int
@@ -65,7 +114,8 @@ class DeferredReadings:
         """Return the state after a confirming screening, if the limits are still recent."""
         if readings.targets.latest_row > self.screened_row + MAX_LIMIT_AGE:
             return None
-        return replace(self, version=version, change_counts=np.zeros_like(self.change_counts))
+        posted, change_counts = np.full_like(self.posted, np.nan), np.zeros_like(self.change_counts)
+        return replace(self, version=version, posted=posted, change_counts=change_counts)
 
     def is_confirmed(self, readings: ScreenedReadings) -> bool:
         """Return whether the screened `readings` have the usable values that were expected."""
@@ -103,9 +153,9 @@ def start_deferral(readings: ScreenedReadings, version: int) -> DeferredReadings
     is_excluded = is_excluded | (is_usable & (readings.get_observed_days() < MIN_OBSERVED_DAYS))
     limits[:, is_excluded | (is_sample.sum(axis=0) < MIN_SAMPLE_COUNT)] = np.nan
     stored, usable = (item[-len(rows) :].copy() for item in (stored, usable))
-    change_counts = np.zeros(len(causes), np.int64)
+    posted, counts = np.full_like(stored, np.nan), np.zeros(len(causes), np.int64)
     return DeferredReadings(
-        version, latest_row, rows, quantities, limits, is_usable, stored, usable, change_counts
+        version, latest_row, rows, quantities, limits, is_usable, posted, stored, usable, counts
     )
 
 

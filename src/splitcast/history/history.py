@@ -134,10 +134,11 @@ class History:
             for block in blocks:
                 for rows, values in self._split_days(block):
                     with self._write_lock:
+                        has_deferred = self._write_deferred_readings()
                         if (writes := self._concurrent_writes) is not None:
                             writes.append((rows, values))
                         is_newer = rows[0] > self._readings.targets.latest_row
-                        is_changed |= self._readings.write_rows(rows, values)
+                        is_changed |= self._readings.write_rows(rows, values) or has_deferred
                         if is_newer and self._readings.snapshot is None:
                             self._publish_changes()
                             is_changed = False
@@ -165,6 +166,7 @@ class History:
         self._publish_changes()
 
     def read_unscreened_readings(self, rows: range) -> ReadingBlock:
+        self._end_deferral()
         timestamps = np.arange(rows.start, rows.stop) * self.grid.interval_s
         return ReadingBlock(
             timestamps, self.detector_ids, self._readings.read_unscreened_rows(rows)
@@ -180,7 +182,12 @@ class History:
         rows, values = self._align_block(block)
         interval_s = self.grid.interval_s
         span = range(-(-times.start // interval_s), -(-times.stop // interval_s))
-        is_changed, has_extra = self._readings.compare_rows(rows, values, span)
+        if span:
+            self._end_deferral()
+        if not span and (deferred := self.deferred):
+            is_changed, has_extra = deferred.compare_rows(self._readings, rows, values), False
+        else:
+            is_changed, has_extra = self._readings.compare_rows(rows, values, span)
         values = {quantity: array[is_changed] for quantity, array in values.items()}
         return ReadingBlock(rows[is_changed] * interval_s, self.detector_ids, values), has_extra
 
@@ -220,6 +227,7 @@ class History:
             other._readings.update_means()
             with self._write_lock:
                 self._readings, self._has_input = other._readings, other._has_input
+                self.deferred = None
                 self.needs_reload = self._has_input and other.exclusions != self.exclusions
                 self.is_loaded = self._readings.has_past_change = True
                 self._publish_changes()
@@ -232,9 +240,10 @@ class History:
     def exchange_readings(self, exchange: Callable[[ScreenedReadings], ScreenedReadings]) -> None:
         """Replace the readings by the result of exchange, which no write runs concurrently with.
 
-        The version stays, so that result must be equal to its argument, or the history unused.
+        That result gets no new version, so it must be equal to its argument, or the history unused.
         """
         with self._copy_lock, self._write_lock:
+            self._end_deferral()
             self._readings, self._has_input = exchange(self._readings), True
             latest_row, self._health = self._readings.targets.latest_row, None
             self.past_results = {}
@@ -276,7 +285,11 @@ class History:
 
     def find_readings(self, rows: Integers | range, columns: int | Integers) -> Booleans:
         """Return where the target has a reading, usable or not. Array arguments are broadcast."""
-        return np.asarray(self._readings.targets.read_rows(rows, columns)[..., 0] >= 0)
+        deferred = self.deferred  # before the ring, to which another thread may move its readings
+        is_present = np.asarray(self._readings.targets.read_rows(rows, columns)[..., 0] >= 0)
+        if deferred:
+            is_present |= deferred.find_readings(rows, columns, self.parameters.target)
+        return is_present
 
     def has_quantity(self, quantity: Quantity) -> bool:
         """Return whether any reading of quantity was added."""
@@ -461,37 +474,53 @@ class History:
 
     def _publish_changes(self) -> None:
         with self._write_lock:
+            self._write_deferred_readings()
             self._readings.update_means()
             latest_row = self._readings.targets.latest_row
             self.latest_timestamp = latest_row * self.grid.interval_s if latest_row >= 0 else None
             if self._readings.has_past_change:
                 self._readings.has_past_change, self.past_results = False, {}
             self.version += 1
-            self.deferred = self._next_deferred = None
+            self._next_deferred = None
             self._health = None  # which would keep replaced readings in memory
 
     def _defer_readings(self, block: ReadingBlock) -> bool:
-        """Write block, and screen it only if that cannot wait. Return whether it is written."""
+        """Return whether block is now deferred. The caller holds the write lock."""
         rows, values = self._align_block(block)
         deferred = self.deferred or self._next_deferred
         deferred = deferred or start_deferral(self._readings, self.version)
-        if not (len(rows) and deferred and deferred.can_defer_rows(rows)):
+        deferred = (
+            deferred.add_rows(self._readings, rows, values) if deferred and len(rows) else None
+        )
+        if deferred:
+            timestamp = rows.item(-1) * self.grid.interval_s
+            self.latest_timestamp = max(self.latest_timestamp or 0, timestamp)
+            self.deferred = deferred
+            self.deferral_count += 1
+        return deferred is not None
+
+    def _write_deferred_readings(self) -> bool:
+        """Move them to the rings, and return whether there were any. The caller publishes them."""
+        if (deferred := self.deferred) is None:
             return False
+        rows, values = deferred.get_posted_rows()
         if (writes := self._concurrent_writes) is not None:
             writes.append((rows, values))
         self._readings.write_rows(rows, values, is_deferred=True)
-        if deferred := deferred.add_rows(self._readings, range(rows.item(0), rows.item(-1) + 1)):
-            self.latest_timestamp = self._readings.targets.latest_row * self.grid.interval_s
-            self.deferred = deferred
-            self.deferral_count += 1
-        else:
-            self._publish_changes()
+        self.deferred = self._next_deferred = None
         return True
+
+    def _end_deferral(self) -> None:
+        """Like screen_deferred_readings, but wait for other writers."""
+        if self.deferred:
+            with self._write_lock:
+                self.screen_deferred_readings()
 
     def _update_copy(self, update: Callable[[ScreenedReadings], object]) -> None:
         """Apply update to a copy of the readings, screen that, and replace the readings by it."""
         with self._copy_lock:
             with self._write_lock:
+                self._end_deferral()
                 grid = self._readings.grid  # whose cache other threads extend
                 readings = copy.deepcopy(self._readings, {id(grid): grid})
                 self._concurrent_writes = []

@@ -84,9 +84,7 @@ class ScreenedReadings:
             if quantity not in self._readings:
                 continue
             ring = self._readings[quantity]
-            if quantity != self.target:
-                is_invalid = _find_invalid_covariates(update, quantity)
-                update = np.where(is_invalid, np.float32(np.nan), update)
+            update = self.convert_values(update, quantity)
             if first_row <= ring.latest_row or not is_present.all():
                 previous = ring.read_rows(span) if first_row <= ring.latest_row else np.nan
                 update = np.where(is_present, update, previous)
@@ -102,6 +100,12 @@ class ScreenedReadings:
         self._first_row = min(self._first_row, first_row)
         self._invalidate_from(first_row)
         return True
+
+    def convert_values(self, values: Floats, quantity: Quantity) -> Floats:
+        """Return values as the ring of quantity, which must exist, stores them."""
+        if quantity != self.target:
+            values = np.where(_find_invalid_covariates(values, quantity), np.nan, values)
+        return values.astype(self._readings[quantity].dtype, copy=False)
 
     def compare_rows(
         self, rows: Integers, values: Mapping[Quantity, Floats], span: range
@@ -121,12 +125,8 @@ class ScreenedReadings:
                 is_present, stored = update >= 0, ring.read_rows(rows)
                 if is_derived:
                     is_present &= ~find_empty_intervals(self._readings, rows)
-                if quantity != self.target:
-                    update = np.where(_find_invalid_covariates(update, quantity), np.nan, update)
-                is_stored = ~np.isnan(stored)
-                is_equal = np.where(
-                    is_stored, stored == update.astype(ring.dtype), update != update
-                )
+                update, is_stored = self.convert_values(update, quantity), ~np.isnan(stored)
+                is_equal = np.where(is_stored, stored == update, update != update)
                 is_changed |= (is_present & ~is_equal).any(axis=1)
                 common_count = int(np.count_nonzero(is_present & is_stored))
             if span:

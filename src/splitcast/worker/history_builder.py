@@ -181,7 +181,7 @@ def _load_block(state_directory: Path, block: History) -> History:
     file, loaded = HistoryFile(state_directory, block, True), block.create_empty_copy()
     if file.load_readings(loaded) is None:
         raise SplitcastError(f"{file.index_path} is missing or invalid")
-    loaded.screen_readings()  # a file may have deferred or derived readings
+    loaded.screen_readings()  # a file may have derived readings
     return loaded
 
 
