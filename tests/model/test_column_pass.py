@@ -47,7 +47,7 @@ def test_deferred_readings_move_their_own_forecasts_toward_the_exact_ones(region
     restored = restore_model(region.manifest, history, model.get_state())
     assert_array_equal(exact.values, predict_hub(restored, history, encoding.origin)[1].values)
     errors = [np.abs(item.values - exact.values)[columns, 0].mean() for item in (before, after)]
-    assert errors[1] < 0.6 * errors[0]
+    assert errors[1] < 0.5 * errors[0]
 
 
 def test_preparing_an_origin_screens_each_block_and_keeps_the_served_corrections(hub, calls):  # noqa: F811
