@@ -75,6 +75,18 @@ def read_last_index(state_directory):
     return log.last_index
 
 
+def test_few_changed_values_in_each_block_of_a_forecast_take_one_page(tmp_path):
+    generator = random.Random(0)
+    blocks = [generator.randbytes(9000) for _ in range(20)]
+    with closing(ReplicaLogStore(tmp_path)) as store:
+        for index in range(1, 4):
+            blocks = [x[:100] + generator.randbytes(24) + x[124:] for x in blocks]
+            entry = Entry(1, b"", step=Step(index, (b"head", *blocks), (b"checkpoint",)))
+            store.write_log(Write(VoteRecord(1), Base(), index, [entry], index, 0, None))
+        assert store._store._log._end == 2 * PAGE_SIZE
+    assert read_log(tmp_path).find_last_step() == entry.step
+
+
 def test_torn_write_is_dropped_whole_and_a_damaged_confirmed_one_is_reported(tmp_path):
     log_path, marker_path = (tmp_path / "replication" / x for x in (LOG_FILE, LOG_MARKER_FILE))
     with closing(ReplicaLogStore(tmp_path)) as store:

@@ -45,16 +45,18 @@ class PartsCoder:
         self._parts: dict[int, bytes] = {}
         self._legacy_decoders: dict[int, DeltaDecoder] = {}
 
-    def encode_parts(self, parts: Sequence[bytes]) -> tuple[bytes, ...]:
+    def encode_parts(self, parts: Sequence[bytes], record_count: int = 0) -> tuple[bytes, ...]:
+        """The last `record_count` parts are records too."""
         changes, contents = bytearray(), list[bytes]()
         for index, part in enumerate(parts):
             previous, self._parts[index] = self._parts.get(index), part
+            is_record = index == 0 or index >= len(parts) - record_count
             if part is previous or part == previous:
                 changes.append(Change.NONE)
             elif previous and (update := find_update(previous, part)):
                 changes.append(Change.UPDATE)
                 contents.append(update)
-            elif previous and index == 0 and len(part) >= MIN_PATCHED_SIZE:
+            elif previous and is_record and len(part) >= MIN_PATCHED_SIZE:
                 changes.append(Change.PATCH)
                 contents.append(encode_patch(previous, part))
             else:

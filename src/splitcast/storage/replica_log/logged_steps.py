@@ -80,7 +80,7 @@ class StepWriter:
             if is_full or not self._numbers or self._numbers[0] > self._first_number:
                 self._coder, self._first_number = PartsCoder(), number
                 self._remaining_size = 2 * sum(map(len, parts))
-            encoded = self._coder.encode_parts(parts)
+            encoded = self._coder.encode_parts(parts, len(forecast))
             self._remaining_size -= sum(map(len, encoded))
             changes.put_record(encode_key(DELTA_PREFIX, number), encoded)
             head = Step(step.number, () if forecast else step.forecast, ())
