@@ -38,7 +38,9 @@ def select_covered_layers(
     base = records.read_base_chunk(index)
     if base is None or base.count_value_bytes() < MIN_CHUNK_BYTES:
         return None
-    if records.count_appendices(index) >= MAX_APPENDIX_COUNT:
+    if (
+        newest := records.read_newest_appendix(index)
+    ) and newest.position + 1 >= MAX_APPENDIX_COUNT:
         return None
     layers = records.read_base_layers(index, base)
     if any(layer.period_s > 0 for layer in layers):  # a sum depends on more than the post's cells

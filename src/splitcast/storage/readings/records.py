@@ -307,10 +307,24 @@ class Records:
             first = key[:INTEGER_SIZE] + b"\xff" * (2 * INTEGER_SIZE + 1)
         return indexes
 
+    def read_newest_appendix(self, index: int) -> Appendix | None:
+        """It visits one key per timestamp, since each move of a cursor releases the GIL."""
+        prefix, cursor, keys = get_key(APPENDIX_PREFIX, index), self.transaction.cursor(), []
+        bound = prefix + b"\xff" * (2 * INTEGER_SIZE + 1)
+        while cursor.set_range(bound) and cursor.prev():  # the metadata follows all appendices
+            if not (key := bytes(cursor.key())).startswith(prefix):
+                break
+            keys.append(key)
+            bound = key[:-INTEGER_SIZE]
+        if not keys:
+            return None
+        return self._read_record(max(keys, key=lambda key: key[-INTEGER_SIZE:]), Appendix)
+
     def find_appendix_version(self, index: int) -> int:
-        """Return the version of the chunk's newest appendix."""
-        keys = self._scan_keys(get_key(APPENDIX_PREFIX, index))
-        return max(decode_integer(key[INTEGER_SIZE:]) for key in keys)
+        """Return the version of the chunk's newest appendix, which must exist."""
+        newest = self.read_newest_appendix(index)
+        assert newest
+        return newest.content.version
 
     def write_appendix(self, index: int, content: Chunk, layers: list[Layer]) -> None:
         """Add readings to an existing chunk. The arguments are the fields of `Appendix`."""
@@ -321,11 +335,7 @@ class Records:
             entry = _StoredLayer("", False, base.imported, None, WHOLE_INTERVALS, base.stamps)
             stamp = self.metadata.stamp
             self._write_record(layers_key, StoredLayers([entry], [], index, base.version, stamp))
-        keys = list(self._scan_keys(prefix := get_key(APPENDIX_PREFIX, index)))
-        if keys:
-            newest_key = prefix + max(keys, key=lambda key: key[INTEGER_SIZE:])
-            newest = self._read_record(newest_key, Appendix)
-            assert newest
+        if newest := self.read_newest_appendix(index):
             base_version, version = newest.base_version, newest.content.version
         else:
             base = self.read_base_chunk(index)
@@ -333,7 +343,8 @@ class Records:
             base_version = version = base.version
         self.require_consistency(self.has_key(get_key(VERSION_PREFIX, version, index)))
         content = replace(content, version=self._advance_version(index, version))
-        appendix = Appendix(index, base_version, len(keys), content, layers)
+        position = newest.position + 1 if newest else 0
+        appendix = Appendix(index, base_version, position, content, layers)
         checksum = self._write_record(appendix.get_key(), appendix)
         if content.imported:
             self.transaction.delete(get_key(EXPIRY_PREFIX, index))
