@@ -2,6 +2,7 @@
 
 import random
 from contextlib import closing
+from unittest.mock import MagicMock
 
 import numpy as np
 import pytest
@@ -9,7 +10,8 @@ import pytest
 from splitcast.schema.readings import ReadingBlock
 from splitcast.storage.readings.operations import StoreReadings
 from splitcast.storage.readings.store import ReadingStore
-from splitcast.worker import history_block_state, history_loader
+from splitcast.worker import history_block_state, history_loader, worker_backend
+from splitcast.worker.worker_backend import WorkerBackend
 from tests.support.readings import START
 from tests.worker.test_history_blocks import DETECTOR_IDS, INTERVAL_S, Site
 
@@ -123,3 +125,26 @@ def test_deferred_readings_outlast_other_changes(site, monkeypatch, seed):
     screen_all_blocks(site, monkeypatch)
     site.check_history()
     assert deferral_count > 24
+
+
+@pytest.fixture
+def backend(site, tmp_path):
+    """That of a worker whose runtime has only the site's loader."""
+    loader, configuration = site.loader, MagicMock(directory=tmp_path, detector_aliases={})
+    runtime = MagicMock(
+        loader=loader,
+        load_readings=loader.load_changes,
+        load_recent_writes=loader.load_recent_writes,
+        writing_thread_ids=set(),
+    )
+    backend = WorkerBackend(configuration, MagicMock(), runtime, site.store)
+    backend.writer = MagicMock(apply_operation=site.store.apply_operation)
+    return backend
+
+
+def test_follower_screens_its_deferred_readings_before_a_query(site, backend, monkeypatch):
+    monkeypatch.setattr(worker_backend, "answer_worker_request", lambda *_: site.check_history())
+    backend.role, backend._runtime.network = MagicMock(), None
+    post_flows(site, site.row_count, DETECTOR_IDS[:6], [60, 58, 62, 61, 63, 59])
+    assert all(block.deferred for block in site.loader.history.blocks)
+    backend.answer_request(MagicMock(method=b"GET", body=b""))

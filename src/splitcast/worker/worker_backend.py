@@ -70,6 +70,9 @@ class WorkerBackend:
     def answer_request(self, request: Request) -> bytes:
         if self.role and request.method in (b"GET", b"HEAD"):
             self._runtime.load_readings()  # a replica may only now have applied old commands
+            if self._runtime.network is None:  # a follower has no steps that screen its blocks
+                for block in self.get_history().blocks:
+                    block.screen_deferred_readings()
         _JOB_ID.set(request.job_id)
         is_short = request.body and len(request.body) <= MAX_SHORT_POST_BYTES
         with nullcontext() if is_short else self.switch_interval.shorten_for_job():
