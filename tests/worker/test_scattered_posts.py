@@ -1,6 +1,7 @@
 """Posts with a few detectors of each of many blocks, whose screening is deferred."""
 
 import random
+import threading
 from contextlib import closing
 from unittest.mock import MagicMock
 
@@ -9,11 +10,11 @@ import pytest
 
 from splitcast.schema.readings import ReadingBlock
 from splitcast.storage.readings.operations import StoreReadings
-from splitcast.storage.readings.store import ReadingStore
+from splitcast.storage.readings.store import MAX_KEPT_WRITE_COUNT, ReadingStore
 from splitcast.worker import history_block_state, history_loader, worker_backend
 from splitcast.worker.worker_backend import WorkerBackend
 from tests.support.readings import START
-from tests.worker.test_history_blocks import DETECTOR_IDS, INTERVAL_S, Site
+from tests.worker.test_history_blocks import DETECTOR_IDS, INTERVAL_S, Site, generate_readings
 
 PARTITION = tuple(zip(DETECTOR_IDS[:6], DETECTOR_IDS[6:], strict=True))
 
@@ -148,3 +149,24 @@ def test_follower_screens_its_deferred_readings_before_a_query(site, backend, mo
     post_flows(site, site.row_count, DETECTOR_IDS[:6], [60, 58, 62, 61, 63, 59])
     assert all(block.deferred for block in site.loader.history.blocks)
     backend.answer_request(MagicMock(method=b"GET", body=b""))
+
+
+@pytest.mark.parametrize("post_count", [2, MAX_KEPT_WRITE_COUNT + 8])
+def test_posts_of_a_burst_wait_for_no_load(site, backend, monkeypatch, post_count):
+    monkeypatch.setattr(worker_backend, "request_maintenance", lambda: None)
+    backend._runtime.writing_thread_ids |= set(range(worker_backend.MIN_BURST_POST_COUNT - 1))
+    version, is_released = site.loader.history.version, threading.Event()
+    backend._recent_thread.submit(is_released.wait)
+    try:
+        for index in range(post_count):
+            keys = DETECTOR_IDS[6:] if index % 2 else DETECTOR_IDS[:6]
+            block = generate_readings(site.generator, [site.row_count + index // 2], keys)
+            backend.apply_operation(StoreReadings(time=START, block=block))
+        assert site.loader.history.version == version
+    finally:
+        is_released.set()
+    backend._recent_thread.shutdown()
+    backend._loading_thread.shutdown()
+    site.row_count += post_count // 2
+    screen_all_blocks(site, monkeypatch)
+    site.check_history()

@@ -24,6 +24,7 @@ from splitcast.storage.readings.store import ReadingStore
 from splitcast.system.tuning import SwitchInterval
 from splitcast.worker.command_writer import CommandWriter, LocalCommandWriter
 from splitcast.worker.endpoints.routes import answer_worker_request
+from splitcast.worker.history_loader import MIN_SCATTERED_BLOCK_COUNT
 from splitcast.worker.monitors.screening_monitor import ScreeningMonitor
 from splitcast.worker.period_guard import PeriodGuard
 from splitcast.worker.post_reporter import PostReporter
@@ -32,6 +33,7 @@ from splitcast.worker.screening_file import ScreeningFile
 from splitcast.worker.step_role import StepRole
 
 LOAD_TIMEOUT_S = 1.0
+MIN_BURST_POST_COUNT = 3  # concurrent ones, which a large site acknowledges before it loads them
 MAX_SHORT_POST_BYTES = 32_768  # parsed within a few milliseconds
 # Of this thread's request, until its first write. Its other writes have the stamp of that one.
 _JOB_ID = ContextVar("job_id", default=0)
@@ -109,18 +111,32 @@ class WorkerBackend:
                 result = self.writer.apply_operation(operation, _JOB_ID.get())
             _JOB_ID.set(0)
             version = self._readings.written_version
+            is_large = len(self.get_history().blocks) >= MIN_SCATTERED_BLOCK_COUNT
+            if is_large and len(self._runtime.writing_thread_ids) >= MIN_BURST_POST_COUNT:
+                # One load then takes all posts that were stored during the previous one.
+                self._recent_thread.submit(self._load_queued_write, version)
+                return result
             is_loaded = self._runtime.load_recent_writes()
         finally:
             self._runtime.writing_thread_ids.discard(thread_id)
         if not is_loaded:
             # The loader may be busy with an import, and the readings are durable without it.
             futures.wait([self._loading_thread.submit(self._runtime.load_readings)], LOAD_TIMEOUT_S)
+        self._observe_load(version, is_loaded)
+        return result
+
+    def _load_queued_write(self, version: int) -> None:
+        is_loaded = self._runtime.load_recent_writes()
+        if not self._runtime.loader.has_version(version):  # the store keeps only its newest writes
+            self._loading_thread.submit(self._runtime.load_readings)
+        self._observe_load(version, is_loaded)
+
+    def _observe_load(self, version: int, is_loaded: bool) -> None:
         # `is_loaded` is true too if a concurrent post has overtaken one that is still missing.
         if is_loaded and self._runtime.loader.has_version(version):
             self.live_write_time = self.live_write_time or time.monotonic()
         else:
             request_maintenance()
-        return result
 
     def start_loading(self) -> None:
         """The trainer's forecasts need the readings that another replica has confirmed."""
