@@ -4,5 +4,5 @@
 `plan` rewrites them, and `instructions` encodes them as a table, which `executor` runs in one
 foreign call. The table refers to the `loops`, which are the same for every network and shape.
 `codegen` generates their machine code once per machine, and `machine_code` caches and loads it.
-`shared_functions` lets a process pass its tables on to a successor.
+`program_cache` keeps the tables of the `shared_functions` for a site's next start.
 """

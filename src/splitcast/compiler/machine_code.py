@@ -20,11 +20,11 @@ from pathlib import Path
 
 import xxhash
 
+from splitcast.compiler.cache_files import open_cache_file, read_content, write_content
 from splitcast.compiler.loops import Target
 from splitcast.errors import SplitcastError
 from splitcast.release import read_package_file
 
-CHECKSUM_SIZE = 16
 LOCK_TIMEOUT_S, POLL_PERIOD_S = 10.0, 0.05  # the site that holds the lock may be paused
 # The arguments are the address and size of a table, and the address of a tuple's first item. A call
 # releases the GIL.
@@ -55,44 +55,22 @@ def read_machine_code(target: Target) -> bytes:
     request = json.dumps([target.list_loops(), _DATA_OFFSET, target.triple, target.features])
     key = xxhash.xxh3_128_digest((script + request).encode())
     try:
-        descriptor = _open_cache_file(f"loops-{key.hex()}")
+        file = open_cache_file(f"loops-{key.hex()}")
     except OSError:
         return _generate_code(script, request)
-    with open(descriptor, "r+b", buffering=0) as file:
+    with file:
         # Of sites that start together, one generates the code.
         deadline = time.monotonic() + LOCK_TIMEOUT_S
-        while not _read_valid_code(descriptor, key) and time.monotonic() < deadline:
+        while not read_content(file, key) and time.monotonic() < deadline:
             with suppress(OSError):
                 fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 break
             time.sleep(POLL_PERIOD_S)
-        if not (code := _read_valid_code(descriptor, key)):
+        if not (code := read_content(file, key)):
             code = _generate_code(script, request)
             with suppress(OSError):  # a full disk
-                file.truncate(file.write(xxhash.xxh3_128_digest(key + code) + code))
+                write_content(file, key, code)
         return code
-
-
-def _read_valid_code(descriptor: int, key: bytes) -> bytes:
-    """Return no bytes if the file is incomplete, damaged or that of another key."""
-    content = os.pread(descriptor, os.fstat(descriptor).st_size, 0)
-    checksum, code = content[:CHECKSUM_SIZE], content[CHECKSUM_SIZE:]
-    return code if checksum == xxhash.xxh3_128_digest(key + code) else b""
-
-
-def _open_cache_file(name: str) -> int:
-    """Raise OSError unless only this user can have written the file."""
-    root = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
-    directory = Path(root, "splitcast")
-    if not directory.is_absolute():
-        raise FileNotFoundError("the user has no home directory")
-    directory.mkdir(0o700, parents=True, exist_ok=True)
-    descriptor = os.open(directory / name, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
-    status = os.fstat(descriptor)
-    if status.st_uid != os.geteuid() or status.st_mode & 0o022 or status.st_nlink != 1:
-        os.close(descriptor)
-        raise PermissionError(f"another user can write {name}")
-    return descriptor
 
 
 def _generate_code(script: str, request: str) -> bytes:

@@ -1,8 +1,4 @@
-"""The compiled functions that a whole process shares, and the transfer of their programs.
-
-Tracing them is a third of a worker's start. So a worker gives their programs to its server, which
-passes them to each successor. All run one pinned release on one machine, so none can be outdated.
-"""
+"""The compiled functions that a whole process shares, and the transfer of their programs."""
 
 import io
 import pickle

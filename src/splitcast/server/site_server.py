@@ -63,7 +63,6 @@ class SiteServer(ServerInterface):
         self.source: ForecastSource = self._reader  # replaced when the site gets replicas
         self._posts = PostMonitor()
         self._store_ids: list[tuple[int, int]] | None = None
-        self._programs: bytes | None = None
         self._clock = ProblemClock(configuration.manifest.parameters.replay)
         self._posted_reading: tuple[int | None, int] = None, -1  # valid up to that version
         self._failures: dict[str, Problem] = {}  # by code
@@ -164,13 +163,6 @@ class SiteServer(ServerInterface):
 
     def set_store_ids(self, store_ids: list[tuple[int, int]]) -> None:
         self._store_ids = store_ids
-
-    def get_programs(self) -> bytes | None:
-        """Return the traced programs of an earlier worker, from `export_programs`."""
-        return self._programs
-
-    def set_programs(self, content: bytes) -> None:
-        self._programs = content
 
     def report_start(self) -> None:
         self.worker_error = None

@@ -12,6 +12,7 @@ import uvloop
 
 from splitcast.compiler.loops import list_supported_targets
 from splitcast.compiler.machine_code import load_entry_point
+from splitcast.compiler.program_cache import compute_program_key
 from splitcast.engine.model_settings import parse_model_settings
 from splitcast.errors import SplitcastError
 from splitcast.release import pin_release
@@ -51,6 +52,7 @@ def preload_release() -> None:
     parse_model_settings({})  # loads the default weights
     load_entry_point(list_supported_targets()[0])
     pin_release()
+    compute_program_key()
     gc.freeze()  # a collection in a forked process would copy the shared pages
 
 

@@ -5,7 +5,7 @@ import os
 import threading
 from contextlib import suppress
 
-from splitcast.compiler.shared_functions import count_programs, export_programs, import_programs
+from splitcast.compiler.program_cache import ProgramCache
 from splitcast.errors import InputError, SplitcastError, StorageError
 from splitcast.http.request_parser import Request
 from splitcast.ipc.channel import Channel
@@ -56,9 +56,7 @@ class Worker(WorkerInterface):
         self._settings_path = os.fsencode(configuration.directory / SETTINGS_FILE)
         self._post_configuration_lock = threading.Lock()
         self._channel = channel
-        if programs := channel.call_method(ServerInterface.get_programs):
-            import_programs(programs)
-        self._exported_program_count = count_programs()
+        self._program_cache = ProgramCache(configuration.directory)
         self._lease_record, self._start_replica = lease_record, start_replica
         self._checkpoints = checkpoints = CheckpointStore(configuration.state_directory)
         self._readings = ReadingStore(
@@ -126,9 +124,7 @@ class Worker(WorkerInterface):
 
     def _finish_maintenance_pass(self) -> None:
         self._publisher.expire_status()
-        if (program_count := count_programs()) != self._exported_program_count:
-            self._exported_program_count = program_count
-            self._channel.send_notification(ServerInterface.set_programs, export_programs())
+        self._program_cache.save_new_programs()
 
     def _store_pull(self, source: str, message: StoreSubmission) -> None:
         backend = self._backend
