@@ -86,7 +86,7 @@ But it kept 1.5 to 2.4 MB more per site, and a minute took 395 to 399 ms either 
 
 **Traces.** Each shape of a compiled function costs a trace at every start: about 30 ms for the features, 12 ms for the forecast and 35 ms for the reliability check. The blocks of a large site have up to 80 widths,
 so the features and the check pad theirs to a multiple of 16. The forecast cannot, since its attention mixes the columns. With those of the trunk and the update,
-a restarted worker needs 0.29 to 0.33 CPU seconds until it is joint, instead of 0.18 to 0.22 (`benchmarks.worker_restart`, 25 sites on one core). A cache of the traced programs would remove that.
+a restarted worker needs 0.29 to 0.33 CPU seconds until it is joint, instead of 0.18 to 0.22 (`benchmarks.worker_restart`, 25 sites on one core). [A cache of the traced programs](bugs/burst-review.md#traces-at-a-start) has removed that.
 
 **A race that this exposed.** A maintenance pass between the commit of a post of several days and its screening found a block whose readings were older than the window, and built it again.
 The rebuild did not know that the feed was in a wrong unit, which then became normal. An end-to-end test failed once. Only a block that awaits nothing now counts as silent.
