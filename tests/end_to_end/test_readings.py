@@ -11,6 +11,7 @@ import pytest
 
 from splitcast.ingest.samples.timestamps import format_timestamp
 from splitcast.storage.common.lock import is_site_running
+from tests.model.test_new_site import forecast_flat_speed
 from tests.support.cluster import (
     create_region,
     run_cluster,
@@ -73,7 +74,8 @@ def test_speed_is_served_in_the_unit_of_the_readings(tmp_path, options, unit):
     with run_cluster(create_region(tmp_path / "region", *inputs, *options)) as cluster:
         forecast = wait_until(lambda: cluster.get_forecast("north"))
     assert forecast["unit"] == unit
-    assert forecast["forecasts"]["a"] == pytest.approx([65] * 3, rel=0.03)
+    assert forecast["forecasts"]["a"][:2] == pytest.approx([65] * 2, rel=0.03)
+    assert forecast["forecasts"]["a"] == pytest.approx(forecast_flat_speed(65, START, 2), abs=0.05)
 
 
 def test_site_exits_and_restarts_after_its_state_is_deleted(tmp_path):
