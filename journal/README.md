@@ -143,6 +143,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [Review of wire format 6 and the step loop](bugs/wire-review.md)
 - [Review of pulled sources and publishing](bugs/feeds-review.md)
 - [Review of the reliability check](bugs/reliability-review.md)
+- [Review of the compiler](bugs/compiler-review.md)
 - [Review of several server processes](bugs/servers-review.md)
 - [Review of the pools and their ledger](bugs/pools-review.md)
 - [Review of the mapped history and of appended posts](bugs/history-review.md)

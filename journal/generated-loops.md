@@ -83,7 +83,7 @@ The largest changes are 0.03% overall and 0.22% in outages. One seed does not re
 - The first cache was read under its lock, so a paused site could have blocked the start of another.
 - `test_queue_at_a_neighbor_raises_the_probability_before_it_arrives` failed at one intermediate commit, with 0.38 against its limit of 0.4. The value is chaotic.
   With learning rates that differ by 0.01% each, the code before the loops gives 0.52, 0.51, 0.45, 0.45 and 0.37, and that commit 0.39, 0.38, 0.50, 0.50 and 0.50.
-  After 40 updates, the two versions' changes of the weights differ by 0.013%. The test is unchanged, and any change of rounding can fail it.
+  After 40 updates, the two versions' changes of the weights differ by 0.013%. The test now takes [a mean over several steps](bugs/compiler-review.md#a-test-of-a-chaotic-value).
 
 The tests run the loops for AVX-512, for AVX with FMA and for SSE4.1, where the processor has them. For arm64, `test_loops.py` and `test_executor.py` passed under QEMU, with that platform's
 Python, NumPy and llvmlite. Its speed is unmeasured.
