@@ -10,7 +10,7 @@ The probe of that commit reported a missing acknowledgment as 10 s, without poll
 were 10.00 s, where a forecast that never moved would give 10 and 15. The probe now prints its cause. The report of the other case was not kept, so that one is unexplained.
 
 ## Kept results
-Two random scripts compared the results with those of a fresh start.
+Two random scripts compared the results with those of a fresh start. `tests/worker/test_kept_results.py` is a small version of the first.
 
 | Where | What it did | Result |
 |---|---|---|
@@ -30,7 +30,9 @@ Embeddings are not compared, since the pools of an origin stay as they were firs
 | And those of the online member and the optimizer, keyed by their layouts (621d0632) | 5.3 to 6.3 | 0.16 to 0.21 | 13.3 |
 | **A file per site in the user's cache** | 5.1 to 6.2 | 0.16 to 0.20 | 9.2 |
 
-A program now has its constants packed behind its table, so it contains no address. It has not been measured with 400 sites, or at a large site.
+A program now has its constants packed behind its table, so it contains no address. It has not been measured with 400 sites.
+At 3,000 detectors the file has 470 KB, and a killed worker needed 1.7 to 2.1 CPU s with it and 2.6 s without, in single runs.
+Programs of block shapes that a worker never requests are left out of its next save.
 
 - A server's memory needs no key and no cleanup, but ends with the site.
 - The site's directory was rejected. A program writes wherever its table says, and no other file there can make a process run code.

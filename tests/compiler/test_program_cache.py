@@ -7,6 +7,7 @@ import pytest
 from splitcast.compiler import program_cache, shared_functions
 from splitcast.compiler.program_cache import ProgramCache
 from splitcast.compiler.shared_functions import compile_function, count_programs
+from tests.support.programs import reset_functions
 
 SITE_DIRECTORY = Path("/sites/north")
 
@@ -26,7 +27,7 @@ def start_worker():
 
 @pytest.fixture
 def cache_path(tmp_path, monkeypatch):
-    monkeypatch.setattr(shared_functions, "_functions", {})
+    reset_functions(monkeypatch)
     compile_function(double_values).run(np.float32([1]))  # with the machine code of the real cache
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
     assert [start_worker(), start_worker()] == [0, 1]

@@ -1,7 +1,6 @@
 import numpy as np
 import pytest
 
-from splitcast.compiler import shared_functions
 from splitcast.compiler.executor import CompiledFunction
 from splitcast.compiler.shared_functions import (
     compile_function,
@@ -9,6 +8,7 @@ from splitcast.compiler.shared_functions import (
     export_programs,
     import_programs,
 )
+from tests.support.programs import reset_functions
 
 
 def compute_outputs(seed, values, **named):
@@ -21,7 +21,7 @@ def compute_outputs(seed, values, **named):
 
 
 def test_imported_programs_run_without_a_trace(monkeypatch):
-    monkeypatch.setattr(shared_functions, "_functions", {})
+    reset_functions(monkeypatch)
     generator = np.random.default_rng(0)
     cases = [
         (seed, *(generator.integers(-9, 9, (x, width)).astype(np.float32) for x in (4, 5)))
@@ -32,7 +32,7 @@ def test_imported_programs_run_without_a_trace(monkeypatch):
         compile_function(compute_outputs, seed).run(values, addend=addend)
     content = export_programs()
 
-    monkeypatch.setattr(shared_functions, "_functions", {})
+    reset_functions(monkeypatch)
     monkeypatch.setattr(CompiledFunction, "_build_program", lambda *_: pytest.fail("a trace"))
     import_programs(content)
     assert count_programs() == len(cases)
@@ -41,3 +41,15 @@ def test_imported_programs_run_without_a_trace(monkeypatch):
         expected_outputs = compute_outputs(seed, values, addend=addend)
         for output, expected in zip(outputs, expected_outputs, strict=True):
             assert np.array_equal(output, expected) and output.dtype is expected.dtype
+
+
+def test_programs_that_a_process_never_requests_are_not_passed_on(monkeypatch):
+    values, addend = np.zeros((4, 3), np.float32), np.zeros((5, 3), np.float32)
+    reset_functions(monkeypatch)
+    for seeds in ([1, 2, 3], [2]):
+        for seed in seeds:
+            compile_function(compute_outputs, seed).run(values, addend=addend)
+        content = export_programs()
+        reset_functions(monkeypatch)
+        import_programs(content)
+        assert count_programs() == len(seeds)

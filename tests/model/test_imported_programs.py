@@ -3,6 +3,7 @@ from numpy.testing import assert_equal
 from splitcast.compiler import shared_functions
 from splitcast.model.config import ModelConfig
 from tests.model.support import LockstepRegion
+from tests.support.programs import reset_functions
 
 
 def train_region():
@@ -12,11 +13,11 @@ def train_region():
 
 
 def test_a_successor_trains_exactly_alike_with_imported_programs(monkeypatch):
-    monkeypatch.setattr(shared_functions, "_functions", {})
+    reset_functions(monkeypatch)
     expected_states = train_region()
     content, program_count = shared_functions.export_programs(), shared_functions.count_programs()
 
-    monkeypatch.setattr(shared_functions, "_functions", {})
+    reset_functions(monkeypatch)
     shared_functions.import_programs(content)
     assert_equal(train_region(), expected_states)
     assert shared_functions.count_programs() == program_count > 0

@@ -9,12 +9,16 @@ from typing import Any
 
 import numpy as np
 
-from splitcast.compiler.executor import CompiledFunction
+from splitcast.compiler.executor import CompiledFunction, Program
 from splitcast.compiler.trace import Array
 
 _Function = Callable[..., Sequence[Array]]
+_Key = tuple[_Function, tuple[Hashable, ...]]
 
-_functions: dict[tuple[_Function, tuple[Hashable, ...]], CompiledFunction] = {}
+_functions: dict[_Key, CompiledFunction] = {}
+# Imported for functions that nobody has requested yet. They may be of former blocks, so they are
+# not exported again.
+_unrequested_programs: dict[_Key, dict[object, Program]] = {}
 
 
 class _Pickler(pickle.Pickler):
@@ -30,11 +34,14 @@ def compile_function(function: _Function, *parameters: Hashable) -> CompiledFunc
     """
     if (key := (function, parameters)) not in _functions:
         _functions.setdefault(key, CompiledFunction(partial(function, *parameters)))
+        _add_imported_programs(key)
     return _functions[key]
 
 
 def count_programs() -> int:
-    return sum(len(compiled.get_programs()) for compiled in _functions.copy().values())
+    """Only a trace raises the count, and not the first request for an imported program."""
+    groups = [compiled.get_programs() for compiled in _functions.copy().values()]
+    return sum(map(len, [*groups, *_unrequested_programs.copy().values()]))
 
 
 def export_programs() -> bytes:
@@ -45,6 +52,11 @@ def export_programs() -> bytes:
 
 def import_programs(content: bytes) -> None:
     """`content` is from `export_programs` of the same release and processor. It is not checked."""
-    for (function, parameters), programs in pickle.loads(zlib.decompress(content)).items():
-        for key, program in programs.items():
-            compile_function(function, *parameters).add_program(key, program)
+    _unrequested_programs.update(pickle.loads(zlib.decompress(content)))
+    for key in _functions.copy():
+        _add_imported_programs(key)
+
+
+def _add_imported_programs(key: _Key) -> None:
+    for signature, program in _unrequested_programs.pop(key, {}).items():
+        _functions[key].add_program(signature, program)
