@@ -34,6 +34,14 @@ def driver(monkeypatch, read_origins):
     return driver
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RP56: a successor inherits it")
+def test_forecast_that_is_saved_with_the_first_step_has_every_block(driver):
+    new_driver = EngineDriver()
+    while not new_driver.begin_step():
+        pass
+    assert not np.isnan(new_driver.engine.get_pending_fallback().values).any()
+
+
 def test_post_of_all_blocks_is_spread_over_renewals_and_only_then_tagged(driver, read_origins):
     before, step = driver.get_forecast(), driver.step
     driver.add_readings(START_WALL - 600, START_WALL)

@@ -157,6 +157,20 @@ def test_loading_successor_keeps_the_inherited_forecast_for_a_while(
     assert start_counts == expected_counts
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RP55: no voter has loaded them")
+def test_successor_does_not_serve_the_detectors_of_an_earlier_manifest(monkeypatch):
+    runtime = Mock(network=None, has_outdated_detectors=True)
+    runtime.loader.history.blocks = []
+    runtime.engine.recovery.remembered_record.epoch = 0
+    role = ReplicaRole(Mock(), Mock(), runtime, Mock(), Mock())
+    role.get_lease, role._can_start_engine, role.role_changed = lambda: (1, 99.0), bool, Mock()
+    monkeypatch.setattr("splitcast.replica.role.request_maintenance", list)
+    for now in (0.0, 60.0):
+        monkeypatch.setattr("splitcast.replica.role.read_monotonic", lambda now=now: now)
+        role.wait_for_training(Mock(), Mock())
+    assert not runtime.start_training.called
+
+
 def test_change_of_detectors_makes_no_running_trainer_hand_over():
     channel, runtime = Mock(), Mock(has_outdated_detectors=False)
     runtime.loader.history.blocks = []

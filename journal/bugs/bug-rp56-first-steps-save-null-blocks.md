@@ -1,0 +1,15 @@
+# RP56: a large site serves null after a failover
+
+State: partly fixed
+
+Found by the [national fault check](../national-faults.md), in run 13: each of four failovers of a hub with 1,000 detectors was followed by 0.2 to 0.35 s of `null` responses, although all blocks were loaded.
+
+Cause: One publication forecasts at most 6 blocks. A new engine has no earlier forecast for the others, and its first publication replaced the inherited forecast, which had all.
+
+Fix: `RecordPublisher` publishes no forecast of a new engine until it has every loaded block. The steps go on meanwhile. That also covers a restarted worker, whose server keeps the last forecast.
+Forecasting all blocks in the first step was not chosen: at 20,000 detectors that should take longer than the 2.5 s after which a worker counts as stalled.
+
+What remains: the forecast that is saved with those first steps still lacks the blocks, and a successor inherits it if the trainer fails just then.
+
+Test: `tests/worker/test_publisher.py::test_new_engine_publishes_no_forecast_that_lacks_a_loaded_block`, and the expected failure
+`tests/engine/test_large_changes.py::test_forecast_that_is_saved_with_the_first_step_has_every_block`.
