@@ -9,7 +9,11 @@ Cause: One publication forecasts at most 6 blocks. A new engine has no earlier f
 Fix: `RecordPublisher` publishes no forecast of a new engine until it has every loaded block. The steps go on meanwhile. That also covers a restarted worker, whose server keeps the last forecast.
 Forecasting all blocks in the first step was not chosen: at 20,000 detectors that should take longer than the 2.5 s after which a worker counts as stalled.
 
-What remains: the forecast that is saved with those first steps still lacks the blocks, and a successor inherits it if the trainer fails just then.
+The forecast that is saved with those first steps still lacks the blocks. In run 14, a starved trainer handed over at its first step, and its successor served that forecast for 11 s.
+After a handover, the successor now keeps the forecast that was being served.
 
-Test: `tests/worker/test_publisher.py::test_new_engine_publishes_no_forecast_that_lacks_a_loaded_block`, and the expected failure
+What remains: without a handover, a successor cannot know what was served, and inherits the saved forecast.
+
+Test: `tests/worker/test_publisher.py::test_new_engine_publishes_no_forecast_that_lacks_a_loaded_block`,
+`tests/replication/test_simulator.py::test_handover_keeps_the_served_forecast_instead_of_an_unpublished_step`, and the expected failure
 `tests/engine/test_large_changes.py::test_forecast_that_is_saved_with_the_first_step_has_every_block`.

@@ -592,6 +592,22 @@ def test_successor_serves_no_step_that_is_older_than_a_renewal():
     assert site.find_leader().ready.read_lease.publication[:2] == publication[:2]
 
 
+def test_handover_keeps_the_served_forecast_instead_of_an_unpublished_step():
+    """The forecast that is saved with a new engine's first steps lacks blocks."""
+    site, run_until, (trainer, *others) = start_site()
+    node = trainer.core.node
+    node.publish_forecast = lambda *_: None
+    run_until(6)
+    served = node.leader.leases.active
+    assert served.step < node.log.find_last_step().number
+    for each in others:
+        each.worker_stall_end = 60
+    node.health.lacks_weights = True
+    run_until(8)
+    assert site.find_leader() in others
+    assert site.find_leader().ready.read_lease.publication[:2] == served[:2]
+
+
 @pytest.mark.parametrize("other_fault", [None, "loading_detectors"])
 @pytest.mark.parametrize("loading_index", [0, 1])
 def test_loading_replica_makes_no_step_while_a_loaded_voter_runs(loading_index, other_fault):

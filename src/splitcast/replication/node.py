@@ -542,7 +542,9 @@ class Node:
         is_recent = now - self._step_time < timing.max_forecast_age_s
         step = log.find_last_step() if is_recent else None
         served = self._previous_lease.publication if self._previous_lease else None
-        if step and served and served.step == step.number:  # its origin may be a later one
+        if handover and handover.forecast is not None:  # a later step's may lack blocks
+            step = None
+        elif step and served and served.step == step.number:  # its origin may be a later one
             step = replace(step, forecast=served.forecast)
         elif self._renewal_time > self._step_time:  # the step has waited long for its commit
             step = None
