@@ -41,6 +41,6 @@ The cache's key covers the generator's source and the processor's features, but 
 The systemd unit was read, but not run. Nothing was run on arm64.
 
 ## Memory for programs
-A function keeps at most 1,024 programs, but `shared_functions` never drops a function, and the member and the optimizer have their own for each shape of a block. Since [the cache](burst-review.md#traces-at-a-start) leaves out what a worker never requests, they last only until the worker has been restarted.
-Each new shape therefore keeps about 300 KB in the worker, and 50 KB in the server, until the site restarts. It also adds 3 ms to every export of the programs.
+A function keeps at most 1,024 programs, but `shared_functions` never drops a function, and the member and the optimizer have their own for each shape of a block.
+Each new shape therefore keeps about 300 KB until the worker restarts, after which [the cache](burst-review.md#traces-at-a-start) drops it. It also adds 3 ms to every export of the programs.
 That was measured on blocks of 40 to 45 detectors. It would matter only at a large site whose blocks go through hundreds of shapes, which was not run.
