@@ -72,7 +72,9 @@ class ResponseChecker:
             )
             expected = {"forecasts": prediction.values}
             if "typical" in body:
-                expected["typical"] = predict_typical(history, origin)
+                expected["typical"] = history.join_columns(
+                    partial(predict_typical, origin=origin), 0
+                )
                 expected |= {"lower": prediction.lower, "upper": prediction.upper}
             smallest = min(smallest, self._compare_fields(body, expected))
             if smallest <= MAX_DIFFERENCE:

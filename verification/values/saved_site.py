@@ -9,10 +9,11 @@ import msgspec
 import numpy as np
 
 from splitcast.engine.checkpoint import unpack_arrays
-from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import Forecaster, LiveEncoding
 from splitcast.model.site_model import SiteModel
+from splitcast.region.blocks import partition_blocks
 from splitcast.region.manifest import Manifest
 from splitcast.schema.readings import ReadingBlock
 from verification.values.samples import DiskSample
@@ -35,6 +36,7 @@ class SavedSite:
 
     def __init__(self, manifest: Manifest, site_id: str, samples: list[DiskSample]) -> None:
         self._manifest, self._site_id, self._samples = manifest, site_id, samples
+        self._partition = partition_blocks(manifest.sites[site_id].detectors, manifest.links)
         self._weights: list[tuple[int, int]] = []  # step, index
         self._readings: dict[int, list[tuple[float, int]]] = defaultdict(list)  # by replica
         self._newest_times: dict[int, int] = {}  # of the readings, by their index
@@ -75,7 +77,7 @@ class SavedSite:
                 candidates.append(sorted(indexes, reverse=True))
         return max(candidates, key=lambda indexes: self._newest_times[indexes[0]], default=[])
 
-    def _build_history(self, readings_index: int) -> History:
+    def _build_history(self, readings_index: int) -> SiteHistory:
         """Merge the readings first, so that the order of their arrival has no effect."""
         samples = self._samples[: readings_index + 1]
         first = max(index for index, sample in enumerate(samples) if sample.replaces_readings)
@@ -92,12 +94,13 @@ class SavedSite:
             cells = np.ix_(rows, [detectors.index(key) for key in detector_ids])
             for quantity, array in arrays.items():
                 values[quantity][cells] = np.where(np.isnan(array), values[quantity][cells], array)
-        history = History(self._manifest.parameters, detectors, self._manifest.links)
+        parameters, links = self._manifest.parameters, self._manifest.links
+        history = SiteHistory(parameters, detectors, links, partition=self._partition)
         history.add_readings(ReadingBlock(timestamps.astype(np.int64), detectors, dict(values)))
         return history
 
     def _build_forecaster(self, weights_index: int) -> Forecaster:
-        model = SiteModel(self._manifest, self._site_id, ModelConfig())
+        model = SiteModel(self._manifest, self._site_id, ModelConfig(), self._partition)
         model.load_state(unpack_arrays(self._samples[weights_index].model_state))
         return model.create_forecaster()
 
