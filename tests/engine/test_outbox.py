@@ -161,3 +161,18 @@ def test_large_site_sends_its_only_gradient_before_an_embedding_that_can_wait(le
     kinds = [item.kind for each in frames if each for item in each[FIRST].messages]
     assert kinds.count(GRADIENT) == 8
     assert kinds.count(TRAINING) >= 8
+
+
+def test_large_site_sends_a_gradient_that_missed_its_frame_before_an_embedding(leaf):
+    """FIRST has no frame in this step, and the bytes suffice for only one of the two messages."""
+    outbox, step = leaf.exchange.outbox, leaf.step + 1
+    edge = outbox.edges[FIRST]
+    step += (step + edge.offset) % 2 == 0
+    leaf.run_steps(step - 1 - leaf.step)
+    edge.gradients = [create_message(GRADIENT, step - 1, 0)]
+    edge.gradient_step = edge.untrained_step = step - 1
+    outbox.edges[SECOND].embedding_step -= 1
+    window = SendWindow([FIRST, SECOND], 2 * RENEWAL_FRAME_COST + MESSAGE_SIZES[TRAINING])
+    frames = run_step(leaf, window)
+    assert [item.kind for item in frames[FIRST].messages] == [RENEWAL, GRADIENT]
+    assert [item.kind for item in frames[SECOND].messages] == [RENEWAL]

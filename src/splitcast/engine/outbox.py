@@ -253,13 +253,11 @@ class Outbox:
         # Whether it is beyond the edge's rate, since when it has waited, its frame and its batch.
         offers: list[tuple[bool, float, PlannedFrame, StashEntry | None]] = []
         for frame in extra_frames:
-            offers.append((False, frame.edge.gradient_step, frame, None))
+            offers.append((False, _get_gradient_priority(frame.edge, step), frame, None))
         for frame in self.frames.values():
             edge = frame.edge
             if edge.gradients:
-                # An embedding can wait for a later step, but a large site has no other gradient.
-                is_only = _is_trained_in_turns(edge, step)
-                offers.append((False, -math.inf if is_only else edge.gradient_step, frame, None))
+                offers.append((False, _get_gradient_priority(edge, step), frame, None))
             early_steps = edge.embedding_step + edge.rates.batch_interval - step
             if edge.shares_batches:
                 is_extra = early_steps > edge.rates.frame_interval
@@ -314,6 +312,11 @@ def _is_answer_due(edge: OutboundEdge, step: int) -> bool:
 def _is_trained_in_turns(edge: OutboundEdge, step: int) -> bool:
     """A large site trains on an edge in only some cycles, so it cannot await a later use."""
     return step <= edge.untrained_step + 2 * SET_LENGTH
+
+
+def _get_gradient_priority(edge: OutboundEdge, step: int) -> float:
+    """The lowest goes first. An embedding can wait, but a large site has no other gradient."""
+    return -math.inf if _is_trained_in_turns(edge, step) else edge.gradient_step
 
 
 def _get_later_use(batch_step: int, step: int) -> int:
