@@ -1,14 +1,16 @@
 """A site of several blocks: what a change recomputes, and what each step trains."""
 
 from collections import Counter, defaultdict
+from unittest.mock import patch
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 from numpy.testing import assert_allclose, assert_array_equal
 
+from splitcast.compiler.executor import CompiledFunction
 from splitcast.history.site_history import SiteHistory
-from splitcast.model import batches, quantity_model
+from splitcast.model import batches, quantity_model, site_layout
 from splitcast.model import forecaster as forecaster_module
 from splitcast.model.block_network import BlockNetwork
 from splitcast.model.block_schedule import BlockSchedule
@@ -17,6 +19,7 @@ from splitcast.model.site_model import SiteModel
 from splitcast.protocol.batch_schedule import CYCLE_LENGTH, LIVE_CYCLE_COUNT
 from splitcast.protocol.messages import EMBEDDING_SIZE, LIVE_ROW_COUNT
 from splitcast.region import blocks
+from splitcast.region.manifest import LocalManifest
 from splitcast.schema.readings import ReadingBlock
 from tests.model.support import NOON, LockstepRegion, add_flows, create_hub_manifest
 
@@ -257,3 +260,32 @@ def test_late_site_prepares_a_bounded_number_of_blocks_per_call(region, monkeypa
     while model.has_waiting_batches:
         model.prepare_batches(SET_LENGTH - 2, 2)
     assert not region.encode_batch("hub", SET_LENGTH).samples.unprepared
+
+
+def test_prepared_model_of_an_unlinked_detector_reuses_the_roads_and_the_encoder(region):
+    model, history, manifest = region.models["hub"], region.histories["hub"], region.manifest
+    expected = region.encode_batch("hub", 0)
+    *kept, last = (block.detector_ids for block in history.blocks)
+    site = replace(manifest.sites["hub"], detectors=(*history.detector_ids, "new"))
+    fields = asdict(replace(manifest, sites=manifest.sites | {"hub": site}))
+    changed, partition = LocalManifest(**fields, published=manifest), (*kept, (*last, "new"))
+    with patch.object(site_layout, "build_adjacency") as build_adjacency:
+        layout = model.prepare_layout(changed, partition)
+        model = model.reconfigure(changed, CONFIG, partition)
+    assert model._network.layout is layout and build_adjacency.call_count == 0
+    with patch.object(CompiledFunction, "_build_program") as build_program:
+        batch = model._models["flow"].encode_batch(expected.samples, 0)
+    assert build_program.call_count == 0
+    assert_array_equal(batch.embeddings, expected.embeddings)
+
+
+def test_model_with_other_links_equals_a_new_one(region):
+    model, history = region.models["hub"], region.histories["hub"]
+    region.encode_batch("hub", 0)
+    changed = replace(region.manifest, links=region.manifest.links[::2])
+    partition = tuple(block.detector_ids for block in history.blocks)
+    model.prepare_layout(changed, partition)
+    model = model.reconfigure(changed, CONFIG, partition)
+    expected = restore_model(changed, history, model.get_state())
+    assert model._network.layout.blocks == expected._network.layout.blocks
+    assert_array_equal(*(x.encode_batch(history, 0, NOON).embeddings for x in (model, expected)))

@@ -4,7 +4,7 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from splitcast.region.blocks import MAX_BLOCK_SIZE, partition_blocks
+from splitcast.region.blocks import MAX_BLOCK_SIZE, _cluster_linked_detectors, partition_blocks
 from splitcast.region.manifest import Link
 
 DETECTOR_IDS = [f"d{index:04}" for index in range(3000)]
@@ -40,3 +40,12 @@ def test_new_detector_changes_only_its_own_block(links):
         changed_counts.append(len(changed))
     assert np.median(changed_counts) == 1
     assert max(changed_counts) <= 3  # if its block was full
+
+
+def test_unlinked_detector_does_not_cluster_the_links_again():
+    partition_blocks(DETECTOR_IDS, ROAD_LINKS)
+    miss_count = _cluster_linked_detectors.cache_info().misses
+    blocks = partition_blocks([*DETECTOR_IDS, "new"], ROAD_LINKS)
+    assert _cluster_linked_detectors.cache_info().misses == miss_count
+    _cluster_linked_detectors.cache_clear()
+    assert partition_blocks([*DETECTOR_IDS, "new"], ROAD_LINKS) == blocks

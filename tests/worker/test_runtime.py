@@ -5,14 +5,16 @@ import shutil
 import threading
 from contextlib import ExitStack, closing
 from datetime import UTC, datetime, timedelta
-from unittest.mock import MagicMock
+from unittest.mock import MagicMock, patch
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
+from msgspec import to_builtins
+from msgspec.structs import asdict, replace
 
 from splitcast.errors import InputError, StorageError
 from splitcast.http.request_parser import RequestParser
+from splitcast.region.manifest import LocalManifest
 from splitcast.schema.readings import ReadingBlock
 from splitcast.settings.site_configuration import load_site_configuration
 from splitcast.storage.readings.store import ReadingStore
@@ -308,3 +310,29 @@ def test_post_may_use_qualified_and_added_ids_before_the_new_history_has_loaded(
         [block] = runtime._readings.read_blocks(0)
     assert json.loads(response.partition(b"\r\n\r\n")[2])["accepted"] == 3
     assert set(block.detector_ids) == set(detector_ids)
+
+
+def test_manifest_digest_is_computed_once_per_published_manifest(configurations):
+    manifest = replace(configurations[0].manifest, coordinates={"digest-test": (1.0, 2.0)})
+    local = LocalManifest(**asdict(manifest), published=replace(manifest))
+    with patch("splitcast.region.manifest.to_builtins", wraps=to_builtins) as convert:
+        digests = [
+            dataclasses.replace(configurations[0], manifest=item).manifest_digest
+            for item in (manifest, local, replace(manifest, coordinates={}, links=()))
+        ]
+    assert convert.call_count == 2 and digests[0] == digests[1] != digests[2]
+
+
+@pytest.mark.parametrize("is_trainer", [True, False])
+def test_trainer_renews_and_publishes_before_it_prepares_a_new_manifest(configurations, is_trainer):
+    previous, worker = configurations[0], MagicMock(_failures={}, _retry_time=0.0)
+    changed = dataclasses.replace(previous, manifest=replace(previous.manifest, revision=9))
+    worker._channel.call_method.return_value, worker._backend.configuration = changed, previous
+    worker._backend.role.is_trainer = is_trainer
+    worker._renew_forecast = lambda: Worker._renew_forecast(worker)
+    worker._runtime.prepare_history.return_value.done.return_value = False
+    Worker._follow_configuration(worker)
+    renewal = ["_runtime.renew_inputs", "_loop.publish_forecast"]
+    names = [name for name, *_ in worker.method_calls if name.startswith(("_runtime", "_loop"))]
+    expected = ["_runtime.reconfigure_peers", *renewal * is_trainer, "_runtime.prepare_history"]
+    assert names == expected

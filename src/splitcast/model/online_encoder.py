@@ -13,7 +13,7 @@ from splitcast.model.edge_layout import SLOT_COUNT
 from splitcast.model.features import ENCODER_FEATURE_COUNT
 from splitcast.model.network import LIVE_CHANNEL_COUNT
 from splitcast.model.parameters import ParameterLayout
-from splitcast.model.site_layout import ChunkLayout
+from splitcast.model.site_layout import ChunkLayout, SiteLayout
 from splitcast.model.split_network import SplitNetwork, unpack_live_channels
 from splitcast.protocol.messages import BATCH_SIZE, EMBEDDING_SIZE
 from splitcast.schema.arrays import Floats
@@ -22,14 +22,30 @@ from splitcast.schema.quantities import Quantity
 
 class OnlineEncoder:
     def __init__(
-        self, split_network: SplitNetwork, quantity: Quantity, layout: ParameterLayout
+        self,
+        split_network: SplitNetwork,
+        quantity: Quantity,
+        layout: ParameterLayout,
+        previous: "OnlineEncoder | None" = None,
     ) -> None:
-        """`layout` is that of the vectors of weights and gradients that the methods take."""
+        """`layout` is that of the vectors of weights and gradients that the methods take.
+
+        `previous` must have the same quantity and configuration. Its programs are reused.
+        """
+        self._site_layout: SiteLayout = split_network.layout
         self._chunks = split_network.layout.chunks
-        self._encode = CompiledFunction(
+        self._encoding: CompiledFunction = CompiledFunction(
             partial(_encode_chunks, split_network, quantity, layout)
-        ).run
-        self._backpropagate = CompiledFunction(partial(_backpropagate_slots, layout)).run
+        )
+        self._backpropagation: CompiledFunction = (
+            previous._backpropagation
+            if previous
+            else CompiledFunction(partial(_backpropagate_slots, layout))
+        )
+        if previous and self._site_layout.has_same_slots(previous._site_layout):
+            # The previous function itself would keep the replaced blocks in memory.
+            for key, program in previous._encoding.get_programs().items():
+                self._encoding.add_program(key, program)
         # Per chunk: the flat indexes in an embedding gradient of [B, LIVE_CHANNEL_COUNT, its slot].
         shape = len(split_network.layout.slot_groups) // SLOT_COUNT, BATCH_SIZE, EMBEDDING_SIZE
         indexes = unpack_live_channels(np.arange(math.prod(shape), dtype=np.float32).reshape(shape))
@@ -41,7 +57,7 @@ class OnlineEncoder:
         arrays: list[Floats] = []
         for chunk, inputs in zip(self._chunks, batch.chunks, strict=True):
             arrays += inputs[:2] if inputs else _create_withheld_inputs(chunk)
-        return self._encode(weights, batch.expectations, *arrays)[0]
+        return self._encoding.run(weights, batch.expectations, *arrays)[0]
 
     def add_gradients(
         self, weights: Floats, total: Floats, batch: Batch, embedding_gradient: Floats
@@ -51,7 +67,7 @@ class OnlineEncoder:
             gradient = embedding_gradient.take(self._gradient_indexes[index])
             if inputs and np.count_nonzero(gradient):
                 membership = self._chunks[index].slot_membership
-                self._backpropagate(weights, total, *inputs[:2], membership, gradient)
+                self._backpropagation.run(weights, total, *inputs[:2], membership, gradient)
 
 
 def _encode_chunks(

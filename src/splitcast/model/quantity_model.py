@@ -91,7 +91,9 @@ class QuantityModel:
         self._description = np.frombuffer(msgspec.json.encode(description), np.uint8)
         self._optimizer = Optimizer(shared.initial, shared.spans, config, phase)
         self._gradient = allocate_aligned(len(shared.initial), np.float32)
-        self._encoder = OnlineEncoder(split_network, quantity, shared.layout)
+        self._encoder: OnlineEncoder = OnlineEncoder(
+            split_network, quantity, shared.layout, previous._encoder if previous else None
+        )
         member = SharedMember(
             quantity,
             split_network.quantities.index(quantity),

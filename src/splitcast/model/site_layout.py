@@ -66,10 +66,25 @@ class ChunkLayout(NamedTuple):
     slot_membership: Floats  # [len(slot_indexes), group]
 
 
+@dataclass
+class _RoadGraph:
+    links: list[Link]  # within the site and its neighbors
+
+    @cached_property
+    def adjacency(self) -> Adjacency:
+        return build_adjacency(self.links, downstream=True, upstream=True)
+
+
 class SiteLayout:
     def __init__(
-        self, manifest: Manifest, site_id: str, partition: Partition, edges: Mapping[str, EdgeSlots]
+        self,
+        manifest: Manifest,
+        site_id: str,
+        partition: Partition,
+        edges: Mapping[str, EdgeSlots],
+        previous: "SiteLayout | None" = None,
     ) -> None:
+        """It shares the road graph of `previous`, if that has the same links."""
         site = manifest.sites[site_id]
         links = group_links(manifest, site_id)
         positions = {
@@ -85,8 +100,10 @@ class SiteLayout:
         self.joined_indexes: Integers = np.concatenate(self.block_columns).argsort()
 
         received = [edges[key].received for key in site.neighbors]
-        self._links = [*chain(*links.values())]
-        attended = _select_neighbors(partition, received, self._links)
+        all_links = [*chain(*links.values())]
+        is_same = previous is not None and previous._roads.links == all_links
+        self._roads: _RoadGraph = previous._roads if previous and is_same else _RoadGraph(all_links)
+        attended = _select_neighbors(partition, received, self._roads)
         self.block_neighbors: list[Integers] = [np.array(item, np.int64) for item in attended]
         # The same, but as a slice where they are consecutive, since a slice selects without a copy.
         self.neighbor_selections = list(map(_create_selection, attended))
@@ -119,11 +136,7 @@ class SiteLayout:
 
     def find_nearby_groups(self, chunk_index: int, group_index: int) -> list[int]:
         """Return the indexes of the chunk's other groups, the nearest by road first."""
-        return rank_groups(self._adjacency, self.chunks[chunk_index].groups, group_index)
-
-    @cached_property
-    def _adjacency(self) -> Adjacency:
-        return build_adjacency(self._links, downstream=True, upstream=True)
+        return rank_groups(self._roads.adjacency, self.chunks[chunk_index].groups, group_index)
 
     def has_same_slots(self, other: "SiteLayout") -> bool:
         """Return whether the chunks have the same groups, and send them in the same slots."""
@@ -132,14 +145,14 @@ class SiteLayout:
 
 
 def _select_neighbors(
-    partition: Partition, received: list[tuple[Group, ...]], links: list[Link]
+    partition: Partition, received: list[tuple[Group, ...]], roads: _RoadGraph
 ) -> list[list[int]]:
     """Return, for each block, the indexes of the neighbors that it attends to."""
     min_count = max(MIN_PAIR_COUNT // max(len(received), 1), 1)
     if len(partition) <= min_count:
         return [list(range(len(received))) for _ in partition]
     block_indexes = {name: index for index, names in enumerate(partition) for name in names}
-    adjacency = build_adjacency(links, downstream=True, upstream=True)
+    adjacency = roads.adjacency
     attended: list[list[int]] = [[] for _ in partition]
     for neighbor_index, groups in enumerate(received):
         members, selected = [*chain(*groups)], set[int]()

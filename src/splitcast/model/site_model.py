@@ -47,6 +47,7 @@ class SiteModel:
     _forecaster: Forecaster | None = None
     _observed: Prediction | None = None
     _prepared_edges: tuple[Manifest, dict[str, EdgeSlots]] | None = None
+    _prepared_layout: tuple[Manifest, Partition, SiteLayout] | None = None
     _loss = 0.0
     _has_updated = False  # since the last `load_weights`
     _schedule = BlockSchedule(1, 1)
@@ -77,12 +78,22 @@ class SiteModel:
         return model
 
     def prepare_edges(self, manifest: Manifest) -> dict[str, EdgeSlots]:
-        """Return the slots. Another thread may call it, so that `reconfigure` finds them ready."""
+        """Return the slots, which depend only on the published manifest."""
         published, prepared = get_published_manifest(manifest), self._prepared_edges
         if prepared is None or prepared[0] != published:
             edges = compute_edge_slots(published, self._site_id, self._config.group_size)
-            prepared = self._prepared_edges = published, edges
+            prepared = published, edges
+        self._prepared_edges = published, prepared[1]  # the same object compares at once
         return prepared[1]
+
+    def prepare_layout(self, manifest: Manifest, partition: Partition) -> SiteLayout:
+        """Another thread may call it, so that `reconfigure` finds the slots and layout ready."""
+        prepared = self._prepared_layout
+        if prepared is None or prepared[:2] != (manifest, partition):
+            edges, previous = self.prepare_edges(manifest), prepared[2] if prepared else None
+            layout = SiteLayout(manifest, self._site_id, partition, edges, previous)
+            prepared = self._prepared_layout = manifest, partition, layout
+        return prepared[2]
 
     def get_slot_digests(self, neighbor_id: str) -> tuple[tuple[int, ...], tuple[int, ...]]:
         """Return the digests of the groups in the sent slots, and in the received ones."""
@@ -212,10 +223,11 @@ class SiteModel:
         self._parameters = manifest.parameters
         seed = xxhash.xxh3_64_intdigest(f"{manifest.parameters.seed}:{site_id}".encode())
         self._prepared_edges = previous._prepared_edges if previous else None
+        self._prepared_layout = previous._prepared_layout if previous else None
         self._edges: dict[str, EdgeSlots] = self.prepare_edges(manifest)
         reusable_blocks = previous._network.blocks if previous else []
         partition = partition or (manifest.sites[site_id].detectors,)
-        layout = SiteLayout(manifest, site_id, partition, self._edges)
+        layout = self.prepare_layout(manifest, partition)
         site = SplitNetwork(layout, manifest.parameters, config, reusable_blocks)
         self._network: SplitNetwork = site
         cycle_count = get_cycle_count(manifest.parameters)

@@ -6,6 +6,7 @@ link rarely changes more than the one block that it touches. journal/blocks.md h
 """
 
 from collections.abc import Iterable, Sequence
+from functools import lru_cache
 from itertools import pairwise
 
 import xxhash
@@ -28,13 +29,10 @@ def partition_blocks(detector_ids: Sequence[str], links: Iterable[Link]) -> Part
     if len(detector_ids) <= MAX_BLOCK_SIZE:
         return (tuple(detector_ids),)
     clusters = {name: [name] for name in detector_ids}  # by member
-    pairs = _shuffle_pairs(
-        (link.from_detector, link.to_detector)
-        for link in links
-        if link.from_detector in clusters and link.to_detector in clusters
-    )
-    for divisor in SIZE_DIVISORS:
-        pairs = _merge_clusters(clusters, pairs, MAX_BLOCK_SIZE // divisor)
+    own_links = (x for x in links if x.from_detector in clusters and x.to_detector in clusters)
+    for members in _cluster_linked_detectors(tuple(own_links), MAX_BLOCK_SIZE):
+        cluster = list(members)
+        clusters.update(dict.fromkeys(cluster, cluster))
     small_ids = sorted(
         min(cluster)
         for name, cluster in clusters.items()
@@ -50,6 +48,15 @@ def partition_blocks(detector_ids: Sequence[str], links: Iterable[Link]) -> Part
 def compute_block_id(detector_ids: Iterable[str]) -> int:
     """Return the 32-bit id by which checkpoints and the audit log name a block."""
     return xxhash.xxh32_intdigest("\n".join(detector_ids).encode())
+
+
+@lru_cache(maxsize=1)  # a detector that `site update` adds has no links
+def _cluster_linked_detectors(links: tuple[Link, ...], size_limit: int) -> Partition:
+    pairs = _shuffle_pairs((link.from_detector, link.to_detector) for link in links)
+    clusters = {name: [name] for pair in pairs for name in pair}
+    for divisor in SIZE_DIVISORS:
+        pairs = _merge_clusters(clusters, pairs, size_limit // divisor)
+    return tuple(tuple(cluster) for name, cluster in clusters.items() if name == cluster[0])
 
 
 def _merge_clusters(

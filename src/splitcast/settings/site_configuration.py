@@ -20,14 +20,20 @@ from splitcast.region.detector_details import DETAILS_FILE
 from splitcast.region.detector_ids import build_aliases
 from splitcast.region.documents import DOCUMENT_NAMES, get_document_directory
 from splitcast.region.fingerprints import compute_fingerprint
-from splitcast.region.manifest import MANIFEST_VERSION, Manifest, SiteEntry, compute_manifest_digest
+from splitcast.region.manifest import (
+    MANIFEST_VERSION,
+    Manifest,
+    SiteEntry,
+    compute_manifest_digest,
+    get_published_manifest,
+)
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
 from splitcast.region.membership import CARD_FILE, read_card
 from splitcast.region.own_detectors import apply_own_detectors
 from splitcast.region.parameters import restore_fixed_parameters, validate_parameter_change
 from splitcast.schema.region_parameters import RegionParameters
 from splitcast.settings.api_access import CorsOrigin, NamedToken, TokenName
-from splitcast.system.caches import CachingPickler, FileCache
+from splitcast.system.caches import CachingPickler, FileCache, LastResultCache
 from splitcast.system.files import PRIVATE_MODE, read_toml, write_toml
 
 SETTINGS_VERSION = 1
@@ -108,6 +114,7 @@ class ListenSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 
 
 _manifest_codec = CachingPickler[Manifest]()
+_manifest_digests = LastResultCache(compute_manifest_digest)
 
 
 @dataclass(frozen=True)
@@ -136,7 +143,7 @@ class SiteConfiguration:
 
     @cached_property
     def manifest_digest(self) -> str:
-        return compute_manifest_digest(self.manifest)
+        return _manifest_digests.get_result(get_published_manifest(self.manifest))
 
     @property
     def identity_path(self) -> Path:

@@ -1,10 +1,11 @@
-"""Caches that avoid parsing, pickling or unpickling an unchanged document again."""
+"""Caches that avoid parsing, hashing, pickling or unpickling an unchanged document again."""
 
 import pickle
 from collections.abc import Callable, Hashable
 from pathlib import Path
 from typing import Any, Generic, TypeVar
 
+Argument = TypeVar("Argument")
 Value = TypeVar("Value")
 
 
@@ -21,6 +22,20 @@ class FileCache:
             self._results[read_document] = version, read_document(path)
         document: Value = self._results[read_document][1]
         return document
+
+
+class LastResultCache(Generic[Argument, Value]):
+    """Like `lru_cache(maxsize=1)`, for an immutable argument that has no hash. Thread-safe."""
+
+    def __init__(self, function: Callable[[Argument], Value]) -> None:
+        self._function = function
+        self._last: tuple[Argument, Value] | None = None
+
+    def get_result(self, argument: Argument) -> Value:
+        last = self._last
+        result = last[1] if last and last[0] == argument else self._function(argument)
+        self._last = argument, result  # which releases an equal argument
+        return result
 
 
 class CachingPickler(Generic[Value]):

@@ -25,7 +25,7 @@ from splitcast.settings.site_configuration import SiteConfiguration
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.storage.steps.reserve import release_space, reserve_space
 from splitcast.system.clocks import read_instant, read_monotonic
-from splitcast.system.foreground import leave_foreground
+from splitcast.system.foreground import leave_foreground, yield_to_foreground
 from splitcast.system.priority import CpuWaitClock
 from splitcast.transport.network import PeerNetwork, open_listener
 from splitcast.worker.fencing import create_incarnation
@@ -180,6 +180,12 @@ class SiteRuntime:
     def get_forecast(self) -> Forecast | None:
         return self.engine.serving_publisher.get_forecast(read_monotonic(), time.time())
 
+    def renew_inputs(self) -> None:
+        """Admit the newest frames between two steps. The caller publishes the result."""
+        if self.network:
+            self.network.receive_frames()
+            self.engine.renew_inputs(read_instant())
+
     def run_step(self) -> None:
         engine, network = self.engine, self.network
         assert network is not None
@@ -232,12 +238,15 @@ class SiteRuntime:
 
     def _load_history(self, configuration: SiteConfiguration) -> HistoryLoader:
         """Only the blocks whose detectors or links have changed are screened again."""
+        yield_to_foreground()  # only twice, since each call may delay the change by 0.5 s
         loader = create_history_loader(configuration, self._readings, self.loader)
         if loader is not self.loader:
             loader.load_new_blocks(self.loader)
         loader.history.set_links(configuration.manifest.links)
         load_annotations(loader.history, configuration)
-        self.engine.model.prepare_edges(configuration.manifest)  # a hub's would stall its steps
+        partition = tuple(block.detector_ids for block in loader.history.blocks)
+        yield_to_foreground()
+        self.engine.model.prepare_layout(configuration.manifest, partition)
         loader.read_new_versions()  # the screening of an import would delay the change
         return loader
 

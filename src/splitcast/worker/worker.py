@@ -154,13 +154,13 @@ class Worker(WorkerInterface):
             return
         self._has_new_configuration, self._retry_time = False, math.inf
         configuration = self._channel.call_method(ServerInterface.get_configuration)
-        self._publisher.expire_status()
-        self._publisher.refresh_time = 0.0  # a blocked neighbor leaves the forecast at once
         with report_failure(self._failures, CONFIGURATION_REJECTED):
             if self._backend.role is None and read_replica_settings(configuration.directory):
                 self._become_replica()
             try:
                 self._runtime.reconfigure_peers(configuration)
+                if configuration.manifest is not self._backend.configuration.manifest:
+                    self._renew_forecast()
                 future = self._runtime.prepare_history(configuration)
                 if future and not future.done():  # steps continue with the previous history
                     future.add_done_callback(lambda _: self.request_reconfiguration())
@@ -178,8 +178,16 @@ class Worker(WorkerInterface):
                 raise
             finally:
                 self._backend.configuration = configuration
+        self._publisher.expire_status()
+        self._publisher.refresh_time = 0.0  # a blocked neighbor leaves the forecast at once
         if CONFIGURATION_REJECTED.code in self._failures:
             self._retry_time = read_monotonic() + RECONFIGURATION_RETRY_PERIOD_S
+
+    def _renew_forecast(self) -> None:
+        """A hub's inputs would expire between the unpickling of a manifest and the work on it."""
+        if self._backend.role is None or self._backend.role.is_trainer:
+            self._runtime.renew_inputs()
+            self._loop.publish_forecast()
 
     def _apply_new_blocks(self) -> None:
         """A block must not wait for the server, which may be paused or have just resumed (P6).
