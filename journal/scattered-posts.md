@@ -85,6 +85,32 @@ The probe for the feed's own posts is new: it watches 50 of a post's detectors u
 
 Three replicas of 1,200 detectors made all updates, and served a post to a follower within 0.6 s. No post failed when the trainer was killed. The trainer wrote 57 GB a day, probably because each post changes most parts of the fallback in its log.
 
+## A new detector made the hub serve its local-only forecast
+
+A hub's edges carry a frame every 2 steps, so its oldest input expires after a pause of 0.3 to 0.8 s. In the national load, adding one unlinked detector cost about 5 s of joint forecasts.
+The national hub was run with 2 days of readings, its feed and 6 of its 150 neighbors, on 3 cores of a busy machine. Each publication logged how long the previous one had been expired or had lacked neighbors.
+
+| Work for one new detector | CPU seconds | Change |
+|---|---|---|
+| The model's layout, on the step thread | 0.37 | It is built on the history thread in 0.22, and shares the previous road graph. |
+| The manifest's digest, twice on the step thread | 0.2 | An equal published manifest keeps its digest. |
+| The partition into blocks, which holds the GIL | 0.2 | Equal links keep their clusters. It takes 0.1. |
+| Tracing the encoders again | 0.08 | Equal slots keep their programs. |
+| Receiving the manifest, directly before the history thread started | 0.15 to 0.3 of waiting | The step thread renews and publishes in between, and again before it adopts the model. |
+
+| Five additions each | Seconds without neighbors | Seconds until the detector's forecast |
+|---|---|---|
+| Before | 1.3, 2.9, 2.4, 8.0, 2.8 | 8.0 to 13.2 |
+| After | 0.3, 1.0, 3.4, 0.6, 0.7 | 7.5 to 8.2 |
+
+The addition that cost 3.4 s met a new origin. With all 150 neighbors some input is always near its expiry, so the national load will lose more than these figures.
+
+A short switch interval during the load gained nothing: 1.1 s on average, against 0.6 without it, both before the renewals were added. The history thread pauses for the steps only twice,
+because each pause may take 0.5 s of the 10 s that the change has.
+
+Some pauses of about 0.1 s remain: a full garbage collection after the manifest is unpickled, `set_links` on unchanged blocks, and the traces of the changed block.
+The status also computes a second forecast if a post arrives during a publication.
+
 ## What is left
 
 - **A burst of 100 posts still overflows the queue of 5 s,** as when all streams catch up at once. Each post has its own transaction with two flushes. Group commit in the store is the next step.
