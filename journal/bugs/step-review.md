@@ -28,3 +28,7 @@ One matches if that embedding's flow row and speed row come from different versi
 | 6 uneven sites on one core with 30 busy loops, for 15 s and then for 60 s | No violation in 19,091 responses. In the first 10 s of the short overload, the 4 sites that were examined saved 7 to 14 steps in 3 to 6 commits. After the first 10 s of the long one, they made at most 2 updates per 10 s. All trained again 1.5 s after its end. |
 | All 28 broken builds, 4 at a time beside other runs | 27 were caught. `no-lease-wait-in-election` broke another check of P5 than the expected one, because the starved successors needed over 3 s to serve, which hid the overlap. Alone, the expected check caught it 311 times. |
 | A simulated star of 30 leaves at a tenth of the budget, which stands for 300 | The hub kept every update. Its edges were fresh 59 to 80% of the time, and each applied 2.5 to 5.5 gradients a minute in each direction. |
+| 6 uneven sites with `--values` and 7 scenarios, on saturated CPUs | All 1,233 values match. Only P8 failed, in 3 of 32 cases, with as few as 87% of the updates. |
+| `power-loss`, `lose-embeddings` and `delay-spikes` again, on CPUs that were over 70% idle | No violation, and healthy sites kept every update. All 614 values match. |
+| 2 replicated sites with 5 scenarios on saturated CPUs, and then on one core with 15 busy loops | No violation, and no handover from overload. The starved servers lost their leases, however, so that phase had 7 elections, and 43% of its requests failed. No earlier version was run for comparison. |
+| `simulate --digest-model` with 600 schedules, and `--replicas` with 500 | No violation |
