@@ -116,7 +116,10 @@ def measure_period(hub: Site, probes: list[Probe], duration_s: float, manifest: 
 
 def summarize_posts(posts: list[Post], periods: dict[str, tuple[float, float]]) -> dict:
     """Return the failures, and by the prefix of each period, the watched posts' longest delay."""
-    figures: dict[str, float] = {"failed_post_count": sum(bool(post.error) for post in posts)}
+    if failed := sorted((post.sent_at, post.error) for post in posts if post.error):
+        first, last = (time.strftime("%X", time.localtime(failed[index][0])) for index in (0, -1))
+        click.echo(f"posts failed from {first} to {last}, first with {failed[0][1]}", err=True)
+    figures: dict[str, float] = {"failed_post_count": len(failed)}
     for prefix, (start, end) in periods.items():
         delays_s = [x.freshness_s for x in posts if x.freshness_s and start <= x.received_at < end]
         figures[f"{prefix}feed_freshness_s"] = max(delays_s, default=math.nan)
