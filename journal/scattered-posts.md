@@ -21,7 +21,7 @@ Attention is dense within a block, so one reading changes all of its forecasts. 
 
 ## The design
 
-1. `history/deferral.py`: a post to 5 or more blocks is written to the rings without screening, if each reading is within the limits of its detector's last hour. Otherwise that block is screened at once, as before.
+1. `history/deferral.py`: a post to 5 or more blocks waits outside the rings without screening, if each reading is within the limits of its detector's last hour. Otherwise that block is screened at once, as before.
    A masked detector has limits too, so the zeros of a dead one are deferred, and its recovery is not.
 2. `model/column_pass.py`: each changed detector is read twice, with and without its deferred readings, and all of them go through the frozen network together. The difference is added to the served value,
    within its interval. No embedding, label, flag or interval gets it. The archive keeps what was served.
@@ -53,13 +53,13 @@ These are synthetic minute data with a mean flow of 24, and an eighth of the det
 | METR-LA, speeds of 5 minutes | 99.2 | +1.07 | +2.01 | +0.02 |
 | With injected faults | 87.7 | +2.08 | +2.34 | +0.04 |
 
-The last column is computed, not measured: a reading waits 6.25 s on average for its block, out of an interval of 60 or 300 s.
+The last column is computed: a reading waits 6.25 s on average for its block, out of an interval of 60 or 300 s. [The review](bugs/scattered-posts-review.md) has measured it.
 
 **The correction recovers little on minute data.** Most of what the newest minute is worth comes through the peers, which the column pass does not have. The first design forecast each block exactly only at a new origin,
 and would have cost about 0.6% on AMSTERDAM. The round of 12.5 s is what keeps the error under 0.2%, for about 0.2 cores. It pauses while an old correction or an import waits for the GIL.
 
 On a dirty feed, 10 to 17% of the readings are not ordinary. Most belong to a block in a shift, or to a detector with under 6 similar readings in the last hour. At 20,000 detectors that would be 20 to 40 exact passes
-a second, which would take the time of the batches. Such a feed was not run at that size.
+a second, which would take the time of the batches. In the review's run they did not.
 
 ## The work between steps
 
@@ -113,7 +113,7 @@ The status also computes a second forecast if a post arrives during a publicatio
 
 ## What is left
 
-- **A burst of 100 posts still overflows the queue of 5 s,** as when all streams catch up at once. Each post has its own transaction with two flushes. Group commit in the store is the next step.
+- **A burst of 100 posts can still overflow the queue of 5 s,** as when all streams catch up at once. [The review](bugs/scattered-posts-review.md) has ended the collapse that followed. Each post has its own transaction with two flushes. Group commit in the store is the next step.
   Queued posts no longer take the slow path, and a look at the store's version no longer merges appendices. Their gain could not be told from the noise of a busy disk.
 - A restart takes about 2 s for the server, 3 s to verify 13 GB, 3 s to screen the last hours, 2 s for the engine, 2 s to listen, and 8 s for the first pass of every block. Verifying now overlaps the engine's start.
 - A first start is the flat profile of screening. Forecasting from the last week first would reach 90 s, but would serve worse forecasts and delay the right ones, so it was not built.
