@@ -79,7 +79,7 @@ In run 9 that ranked a loaded follower as low as one without blocks, so now only
 These cases remain, and docs/replicas.md describes them. If every running voter is loading, a failover pauses training for up to 12 s, and the trainer then serves what it has: `null` for some blocks, or the former detectors.
 A replica is often loading after a plain crash, since the history files are not flushed and a changed block may have no file yet.
 
-## Every run
+## The first check's runs
 
 All ran on 14 shared CPUs of a 32-vCPU VM. Other work saturated them, and a site's worker has nice 10, so **no time here says what an idle machine does.** The hub's worker was starved in every run.
 "Violations" are wrong answers and losses.
@@ -99,17 +99,7 @@ All ran on 14 shared CPUs of a 32-vCPU VM. Other work saturated them, and a site
 | 11 | 563bd414 | As run 4 | 107 to 170 | No violation in 144,948 responses, and all 408 pulled readings are stored. **10,407 responses are still `null`,** see below. |
 | 12 | 70d8b9f5 | As run 10, with its first three faults and the relays cut | 72 to 103 | No violation in 405,408 responses, and no failed request at a healthy site. The p99 was 7 to 47 ms. |
 
-Some commits were rebased after their run. No run of all faults followed the last fix.
-
-**The first fix is incomplete.** No run of `elect-loading` has been free of `null`. In each run after the second step of that fix, the other follower was apparently loading too: in run 11 the hub's new detector took 135 s on the starved CPUs.
-The two states have one rank, so a trainer without blocks does not hand over to a voter that only lacks the new detector. The next step is a separate, better rank for the latter in `FAULT_RANKS`.
-
-Three parts of the check changed after a failure. None has been reviewed by anyone else.
-
-- **After run 7, the hub's clients got their own generator processes.** The timeouts at healthy sites in runs 3 and 7 both followed a pause of a hub's replica. In run 7, 2,278 requests were then sent over a second late.
-  The guess is that the generator was busy with the hub's handshakes. The requests, rates and seeds are unchanged.
-- **After run 8, a site with lost state stays cut off until it answers,** and then for the whole duration again. A 200 in that time still violates P5, and so does no answer in 120 s. The slow start now fails a time limit of its own.
-- **After run 10, a partition also cuts a site off from the relays.**
+Some commits were rebased after their run.
 
 ### Run 8, by fault
 
@@ -141,3 +131,42 @@ Edges count from the start of a fault of one replica or of a service, with a min
 | 22:lose-relay-2 | 0 of 100,385 | 11.93 | 34.06 | 10.62 |  |
 | 23:lose-registrar | 0 of 127,254 | 10.18 | 44.06 | 2.1 |  |
 | 24:kill-without-registrar | 0 of 39,501 | 11.24 | 93.52 | 9.0 |  |
+
+## The second check
+
+A second model, which wrote neither the product nor the check, reviewed the check and continued it.
+
+### Changes to the check after a failure
+
+| Change | Review |
+|---|---|
+| After run 7, the hub's clients got their own generator processes. The timeouts at healthy sites in runs 3 and 7 had both followed a pause of a hub's replica, and in run 7, 2,278 requests were sent over a second late. | As strict. Each site gets the same rate, and every limit is the same; the hub's requests have other random draws. That the hub's handshakes delayed the generator remains a guess, since no run compared both forms. |
+| After run 8, a site with lost state stays cut off until it answers, and then for the whole duration again. | Stricter for P5, but **the late start had become a target,** with which `verification.harness` exits with 0. It fails a run again. |
+| After run 10, a partition also cuts a site off from the relays. | Right, since a site that reaches a neighbor may answer. It dropped only what the site sent, and now also drops what the relays send. |
+
+The other changes to `verification/` are as strict as before. The hub's longest gap ends at any response without `null`, so it does not show a time in which only some blocks are missing.
+The finding "the blocks of the requested detectors are loaded" does, and such a response now also counts as failed in a failover.
+No finding covered the failed requests between two faults, which run 15 had. One does now.
+
+### What it found
+
+**No run of `elect-loading` had been free of `null`,** and that was put down to loading replicas. It had these causes.
+
+| Cause | Fix |
+|---|---|
+| A replica without blocks had the same rank as one that only lacked a change of detectors, so it did not hand over to it. | The latter has the fault `loading_detectors`, with a better rank. [RP55](bugs/bug-rp55-successor-serves-former-detectors.md) remains. |
+| **Every new trainer of a site with over 6 blocks published `null`,** also with all blocks loaded (run 13). | [RP56](bugs/bug-rp56-first-steps-save-null-blocks.md), which is partly fixed. |
+
+A loading fault also hid a replica's recent stall or failed start, so loading replicas could hand over in a circle. The worse fault is now reported.
+
+**The gap of 18 s in run 8** did not recur, and that run's record was deleted, so its cause is not proven. Reading found one way to it. A successor inherits no forecast if the last step waited long for its commit
+([RP19](bugs/bug-rp19-origin-after-election.md)). If it was loading, it still delayed its engine for 12 s, so all replicas answered 503 for that time and the engine's start. It now waits only while it serves a forecast.
+Run 15 showed a second way, which is open: the hub's reconnecting clients and its elections sustain each other.
+
+### Its runs
+
+| Run | Commit | Options after `DIR` | Result |
+|---|---|---|---|
+| 13 | About e91e7c26 | `--sites 40 --size 0.05 --rate 4000 --seed 5 empty-disk isolate-trainer old-disk-trainer erase-trainer power-loss-trainer elect-loading` | No violation in 619,359 responses, at a load of 53 to 67. The hub's gaps were 0.09 to 0.57 s. **708 responses are `null`.** |
+| 14 | 0295d02c | `--sites 150 --size 0.1 restore kill-trainer elect-loading kill-trainer-worker` | No violation in 6,332,725 responses. Other work starved it at a load of 87 to 119: the generator sent 70% late, and 13% of all requests failed. **56,668 responses are `null`,** after a handover. |
+| 15 | 67b5b8fc | `--sites 150 --size 0.1 kill-trainer elect-loading erase-trainer pause-trainer` | No violation and no `null` in 6,035,963 responses, and no failed request at a healthy site. **The hub failed 105,958 requests in 20 s, which began before the first fault** ([RP25](bugs/bug-rp25-starved-replicas.md)). |

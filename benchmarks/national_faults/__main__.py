@@ -23,11 +23,13 @@ from benchmarks.national_faults.scenarios import SCENARIOS
 from benchmarks.reference_load.national.layout import FULL_RATE, FULL_SITE_COUNT
 from splitcast.cli.cluster import parse_cpu_list
 from verification.checker import check_timeline, format_result
-from verification.checks.timeline import load_timeline
+from verification.checks.faults import RECOVERY_WINDOW_S
+from verification.checks.findings import Finding
+from verification.checks.timeline import Timeline, load_timeline
 from verification.harness import capture
 from verification.harness.bandwidth import check_bandwidth
 from verification.harness.commands import REQUIRED_PROGRAMS, enter_namespaces
-from verification.load_generator.runner import build_generator
+from verification.load_generator.runner import Workload, build_generator
 
 PEER_BUDGET = 50_000
 TIME_LIMIT_PROMISES = ("P8", "serving", "target")  # a machine that is too slow also fails these
@@ -46,12 +48,29 @@ def parse_scenario(text: str) -> tuple[str, float]:
     return name, float(seconds or SCENARIOS[name].duration_s)
 
 
+def check_requests_between_faults(timeline: Timeline) -> Finding:
+    """The reports of the faults cover only their windows."""
+    finding = Finding("P8", "no request fails outside the windows of the faults")
+    rows = timeline.requests[timeline.requests["status"] != 200]
+    times = rows["scheduled_us"] / 1e6
+    is_outside = np.ones(len(rows), bool)
+    for fault in timeline.faults:
+        start, end = fault.start - Workload.timeout_s, fault.end + RECOVERY_WINDOW_S
+        is_outside &= (times < start) | (times >= end)
+    counts = np.bincount(rows["site_index"][is_outside], minlength=len(timeline.sites))
+    finding.add_results(
+        "failed requests", list(zip(timeline.sites, counts.tolist(), strict=True)), counts > 0
+    )
+    return finding
+
+
 def build_result(run: NationalRun) -> dict:
     timeline = load_timeline(run.record_directory)
     run.check_detector_changes(timeline)
     result = check_timeline(timeline)
     with np.load(run.record_directory / capture.PACKETS_FILE) as packets:
         findings, result["peak_bytes"] = check_bandwidth(packets, PEER_BUDGET, timeline.faults)
+    findings = [*findings, check_requests_between_faults(timeline)]
     captured = json.loads((run.record_directory / capture.FINDINGS_FILE).read_text())
     # This load posts no marker readings, so that check would pass by default.
     result["findings"] += [item for item in captured if "marker" not in item["description"]]

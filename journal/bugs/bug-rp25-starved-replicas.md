@@ -1,6 +1,6 @@
 # RP25: starved replicas lose their leases again and again
 
-State: open, no fix possible
+State: open
 
 Found by a developer, a model. Three replicas on one core with 32 busy processes had 4 to 12 elections in 25 s.
 
@@ -9,5 +9,10 @@ Cause: A server that does not run for 0.8 s sends what a paused or dead one send
 Fix: None. The others must replace a silent trainer within about a second, so any timeout that tolerates this load
 breaks that promise. A starved worker already gets 30 s, because its server can tell. No change is lost and no answer is
 wrong. Give each server a fair share of a core.
+
+A site's own clients can apparently cause the same. In run 15 of the [national fault check](../national-faults.md), the hub's `site update` caused four or five reloads in 6 s at each replica. Requests timed out,
+and their clients reconnected. The epoch then rose by 7 within 16 s, all three replicas answered direct polls with 503, and 105,958 requests failed in 20 s. A sample soon afterwards had the CPUs 25% idle.
+The likely cause, which no profile has confirmed, is that the first server runs the replication on the loop that also takes a third of the TLS handshakes.
+The next thing to try is that it accepts connections only when the extra servers do not (`Listener._get_share`).
 
 Test: `tests/replication/test_simulator.py::test_starved_trainer_keeps_its_epoch`.
