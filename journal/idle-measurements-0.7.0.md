@@ -41,3 +41,14 @@ Its vCPUs waited 552 s for the host in all, and no profile was taken.
 2. Make a scattered post cost only its own detectors, and not every block that it touches.
 3. Make the first screening cheaper, or let the reliability check of old days follow the start.
 4. Cut the minute's burst, which decides the reference load's service level.
+
+## After the generated code and the cheaper burst
+The same command on the same kind of VM, with the two commits alternating. Each commit's vCPUs waited 5 to 82 s per run for the host.
+
+| Commit | Service level | Cores | CPU per update, ms | Slowest site's updates, % | Neighbors, % | p99, ms | GB a day | Start, s |
+|---|---|---|---|---|---|---|---|---|
+| 4444bc7d | 0 of 3 | 5.6, 5.6, 5.7 | 4.0, 6.4, 3.9 | 91.5, 92.8, 93.5 | 95.6, 96.1, 97.3 | 14, 1.1, 18 | 1.6, 1.9, 1.8 | 47, 40, 39 |
+| 0295d02c | 3 of 3 | 5.0, 5.2, 5.2 | 3.9, 3.4, 3.5 | 96.4, 95.2, 95.8 | 98.4, 98.2, 97.4 | 1.3, 1.4, 2.3 | 2.1, 2.1, 2.1 | 36, 30, 33 |
+
+The CPU per update is from 10 s without requests, which may include a minute's burst. The writes rose above the target of 2 GB; the cause was not looked for.
+Release 0.5.0 over HTTP kept 85, 81 and 25% of the slowest site's updates on 6, 5 and 4 cores. Fewer than 8 cores were not tried with this commit.
