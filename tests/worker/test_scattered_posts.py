@@ -170,3 +170,23 @@ def test_posts_of_a_burst_wait_for_no_load(site, backend, monkeypatch, post_coun
     site.row_count += post_count // 2
     screen_all_blocks(site, monkeypatch)
     site.check_history()
+
+
+def test_pass_over_the_store_adds_a_speed_after_a_scattered_correction_of_an_empty_interval(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(history_loader, "OVERDUE_BLOCK_SHARE", 1)
+    with closing(ReadingStore(tmp_path, INTERVAL_S)) as store:
+        site = Site(store, "speed", is_started=False)
+        site.loader = site.start_loader(PARTITION)
+        post_flows(site, row := site.row_count, "a", [0])
+        site.post_readings([row + 1])
+        site.loader.load_changes()
+        screen_all_blocks(site, monkeypatch)
+        post_flows(site, row, DETECTOR_IDS[:6], [60, 58, 62, 61, 63, 59])
+        speeds = {"speed": np.float32([[90]])}
+        store.write_block(ReadingBlock(np.array([START + row * INTERVAL_S]), ("a",), speeds), False)
+        store._writes.clear()  # as if another process had written it
+        site.loader.load_changes()
+        screen_all_blocks(site, monkeypatch)
+        site.check_history()

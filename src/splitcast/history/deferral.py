@@ -63,6 +63,8 @@ class DeferredReadings:
                 return None
         if readings.target == "speed" and "flow" in self.quantities:  # as `write_rows` does
             is_empty = written[:, self.quantities.index("flow")] == 0
+            if ((previous[:, self.quantities.index("flow")] == 0) & ~is_empty).any():
+                return None  # `compare_rows` ignores a speed while the ring's flow is 0
             written[:, self.quantities.index("speed")][is_empty] = 0
         is_changed = (written != previous) & (written >= 0)
         if (is_changed & ~((written >= self.limits[0]) & (written <= self.limits[1]))).any():
