@@ -83,3 +83,12 @@ def test_withheld_times_stay_so_after_the_clock_was_a_year_behind():
     for item in (create_ledger(["abc"], ledger.state), ledger):
         assert item.is_withheld(NOON - DAY_S, NOON + 60)
         assert not item.is_withheld(NOON + 60, NOON + 60)
+
+
+def test_suspended_limit_applies_again_although_a_later_one_is_ahead_of_the_clock():
+    ledger, wrong_origin = create_ledger(["abc"]), NOON - 365 * DAY_S
+    for last_origin in (NOON, NOON + 365 * DAY_S):
+        ledger.withhold_unrecorded(last_origin)
+        assert ledger.is_withheld(wrong_origin, wrong_origin)
+    assert ledger.is_withheld(NOON - DAY_S, NOON + 60)
+    assert not ledger.is_withheld(NOON + 60, NOON + 60)

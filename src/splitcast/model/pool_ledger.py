@@ -143,6 +143,7 @@ class PoolLedger:
             # The clock was ahead when the limit was set, or is behind now. So the limit does not
             # stop the live embeddings, but applies again once the clock has reached it.
             self._suspended_limits.append(self._withheld_until)
+            self._suspended_limits.sort(reverse=True)  # the clock reaches the last one first
             self._withheld_until = live_origin
             self._replace_state()
         while self._suspended_limits and self._suspended_limits[-1] <= live_origin:
