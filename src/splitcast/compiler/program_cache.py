@@ -12,7 +12,12 @@ import xxhash
 from splitcast.compiler import cache_files
 from splitcast.compiler.loops import list_supported_targets
 from splitcast.compiler.shared_functions import count_programs, export_programs, import_programs
-from splitcast.release import PACKAGE_DIRECTORY, list_package_files, read_package_file
+from splitcast.release import (
+    PACKAGE_DIRECTORY,
+    changed_paths,
+    list_package_files,
+    read_package_file,
+)
 
 FILE_PREFIX = "programs-"
 MAX_FILE_AGE_S = 30 * 86_400  # since its last write. Its site may no longer exist.
@@ -45,6 +50,8 @@ class ProgramCache:
 @cache
 def compute_program_key() -> bytes:
     """Return a digest of NumPy's version, the processor, and every file of the release."""
+    if changed_paths:  # the traced code is of no one release, so no other process may use it
+        return os.urandom(16)
     digest = xxhash.xxh3_128(repr((np.__version__, list_supported_targets()[0])).encode())
     for path in sorted(list_package_files(PACKAGE_DIRECTORY)):
         digest.update(read_package_file(path))
