@@ -85,3 +85,14 @@ It used 11.8 cores, with a p99 of 1.7 ms, no error in 12 million requests, and 9
 - **The worst edge had 5.6 batches a minute,** and the hub's edges applied only 60% of its gradients. A hub of 300 detectors has never shown that, because it can answer a batch in any of its 8 uses.
   One of 170 blocks trains on an edge in 8 consecutive steps, so each gradient has one chance. The outbox serves the edge that has waited longest, which put every gradient but the first
   behind all embeddings, and a step that follows a slow one has few bytes. Such gradients now go first. An embedding can wait for a whole set.
+
+## On a slower host, the hub's worker is the limit
+These two runs had `--site-cpus 0-23 --client-cpus 24-31 --rate 30000` on EPYC VMs, so that half of the cores were idle. They were meant to confirm the order of the gradients, and could not.
+
+| Commit | The vCPUs' wait for the host, s | Failed posts | The hub's updates, % | Its neighbors used, % | Its worker's cores |
+|---|---|---|---|---|---|
+| 8e6b04b2 | 102 | 1,774 | 1.3 | 1.1 | 0.83 |
+| 8779cbc6, after [the fixes of the backlog](bugs/scattered-posts-review.md) | 314 | 0 | 41 | 44 | 0.86 |
+
+The feed starts some minutes behind. In the first run, the hub never worked off that backlog. The second accepted every post, but its worker was still saturated.
+On the Xeon the worker takes 1.0 cores, so it has no slack there either. One interpreter holds posts, screening, batches, forecasts and 150 edges; preparing batches is the largest part that could move to another process.
