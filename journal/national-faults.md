@@ -170,3 +170,44 @@ Run 15 showed a second way, which is open: the hub's reconnecting clients and it
 | 13 | About e91e7c26 | `--sites 40 --size 0.05 --rate 4000 --seed 5 empty-disk isolate-trainer old-disk-trainer erase-trainer power-loss-trainer elect-loading` | No violation in 619,359 responses, at a load of 53 to 67. The hub's gaps were 0.09 to 0.57 s. **708 responses are `null`.** |
 | 14 | 0295d02c | `--sites 150 --size 0.1 restore kill-trainer elect-loading kill-trainer-worker` | No violation in 6,332,725 responses. Other work starved it at a load of 87 to 119: the generator sent 70% late, and 13% of all requests failed. **56,668 responses are `null`,** after a handover. |
 | 15 | 67b5b8fc | `--sites 150 --size 0.1 kill-trainer elect-loading erase-trainer pause-trainer` | No violation and no `null` in 6,035,963 responses, and no failed request at a healthy site. **The hub failed 105,958 requests in 20 s, which began before the first fault** ([RP25](bugs/bug-rp25-starved-replicas.md)). |
+| 16 | 8779cbc6 | `--sites 150 --size 0.1` | All 24 scenarios, after the fixes above. No violation in 24,754,459 responses; see below. |
+
+### Run 16, by fault
+
+It had 13 vCPUs for the sites and 4 for the clients, and used about 10. The test suite ran on the VM's other vCPUs until scenario 13. The generator sent 4% of its requests over 1 ms late, which the latencies include.
+The columns count as in run 8. The few changes to `src/` after that commit were not part of any run.
+
+| Fault | Healthy sites: failed requests | p99, ms | p99.9, ms | All edges in use, s | Hub's longest gap, s |
+|---|---|---|---|---|---|
+| 1:no-fault | 0 of 1,124,345 | 13.97 | 68.12 | 0.14 |  |
+| 2:empty-disk | 0 of 565,616 | 2.45 | 7.71 | 2.34 |  |
+| 3:old-disk | 0 of 519,003 | 4.61 | 29.07 | 4.01 |  |
+| 4:restore | 0 of 838,860 | 4.52 | 34.74 | 3.37 |  |
+| 5:power-loss | 0 of 375,897 | 10.59 | 38.36 | 11.33 |  |
+| 6:kill-tenth | 0 of 427,018 | 30.25 | 93.52 | 6.91 |  |
+| 7:pause-tenth | 0 of 579,157 | 7.71 | 103.25 | 1.63 |  |
+| 8:partition | 0 of 939,695 | 4.09 | 26.33 | 3.94 |  |
+| 9:kill-trainer | 0 of 467,047 | 4.43 | 9.98 | 16.51 | 0.48 |
+| 10:pause-trainer | 0 of 464,600 | 5.73 | 12.66 | 9.65 | 0.221 |
+| 11:isolate-trainer | 0 of 556,313 | 4.09 | 8.03 | 8.16 | 0.059 |
+| 12:old-disk-trainer | 0 of 560,264 | 7.27 | 21.6 | 6.96 | 0.251 |
+| 13:erase-trainer | 0 of 381,902 | 3.36 | 8.19 | 6.95 | 0.187 |
+| 14:power-loss-trainer | 0 of 382,249 | 2.75 | 5.4 | 6.5 | 0.306 |
+| 15:elect-loading | 0 of 623,252 | 4.18 | 12.91 | 2.06 | 0.78 |
+| 16:kill-trainer-worker | 0 of 371,328 | 2.81 | 6.08 | 8.32 | 0.036 |
+| 17:kill-trainer-servers | 0 of 371,853 | 2.26 | 4.26 | 2.14 | 0.034 |
+| 18:kill-hub | 0 of 375,061 | 2.81 | 5.09 | 9.76 | 8.041 |
+| 19:power-loss-hub | 0 of 367,073 | 256.75 | 389.15 | 15.27 | 10.0 |
+| 20:lose-feed | 0 of 1,133,326 | 19.96 | 68.12 | 2.08 |  |
+| 21:lose-relay-1 | 0 of 937,409 | 2.09 | 13.7 | 9.52 |  |
+| 22:lose-relay-2 | 0 of 939,077 | 3.04 | 14.83 | 9.15 |  |
+| 23:lose-registrar | 0 of 1,167,524 | 2.49 | 11.93 | 2.11 |  |
+| 24:kill-without-registrar | 0 of 365,580 | 17.37 | 93.52 | 5.16 |  |
+
+[docs/verification.md](../docs/verification.md#the-national-load-under-faults) lists the missed limits. These details remain:
+
+- No fault of one replica caused a `null` or a failed request, `elect-loading` included. The hub's own p99 in those faults was 19 to 794 ms.
+- All 81,287 `null` responses followed `power-loss-hub`, after which no replica had every block.
+- The new finding for requests between faults counted 351 at a city. They are the last 0.1 s of its restart after `power-loss`, which outlasted the window of 10 s.
+- In `no-fault`, 15 of the hub's 56 neighbors applied no gradient from it, and it applied none from one of them. The hub's change of detectors overlapped that scenario. The cause was not examined.
+- The hub's collapse of run 15 did not recur, and no fix for it was made.
