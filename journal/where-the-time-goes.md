@@ -1,0 +1,47 @@
+# Where the time of the national load goes
+
+These tables are for one machine. Each run is the full [national load](../docs/testing.md#the-national-load) on an otherwise idle 32-vCPU AMD EPYC VM, with 32 MB of L3 cache for all of them:
+
+```sh
+python -m benchmarks.time_shares --cpus 0-15 --site s210 &
+python -m benchmarks.reference_load --national --site-cpus 0-15 --client-cpus 16-29 --start-cpus 0-31 --processes 10 --start-timeout 300 --warmup 30
+```
+
+The sites stand in for machines. The shares come from the kernel's `schedstat` of every thread, which has its time on a core and its time in the run queue, and from `/proc/stat`.
+The phases come from the sites' logs. The first run was sampled by a script that became `time_shares`, and that counted the hub's first server among the other sites'.
+
+## Before the last speed work: 4e66b3e4
+
+The run **failed** the service level, with no violation in 12.0 million responses. No time was stolen, so the failure of the previous run of this commit was not only the host's.
+That one, on a Xeon VM, had a p99 of 2.1 s, 2.7% errors and 13% of the neighbors, and its counters suggested that 2 to 7 cores were withheld.
+
+| | Measured | Limit | How the limit is counted |
+|---|---|---|---|
+| Cores for the load | 14.2 | About 8.6 | 100,000 requests/s at nginx's 70 µs for a fixed body ([measured on a Xeon](national-serving.md)) are 7.0. The compiled arithmetic of 800 updates/s at 0.87 ms is 0.7, and of the large sites about 0.9. |
+| First start, until the hub has every block | 129 s | About 55 s | The start used about 2,400 core-seconds. Without the 600 of the kernel, 32 cores need 56 s for the same Python code. |
+
+| Phase of a first start, s | Half of the sites | 90% | The last | Why it was last |
+|---|---|---|---|---|
+| The engine has its history | 15 | 31 | 40 | It waited for a core. |
+| The first neighbor is connected | 18 | 44 | 73 | The same |
+| Forecasts are served | 52 | 68 | 75 | The same |
+| Every detector has a forecast | 52 | 68 | 129 | More work: the hub screens 20,000 detectors, and shared the cores for the first 70 s. |
+
+| Requests, ms | Median | p99 | p99.9 | Why the slowest were slow |
+|---|---|---|---|---|
+| All | 0.28 | 162 | 1,652 | The hub held its requests while it reloaded a changed detector. Its clients timed out, and 16% of its connections were closed at once. |
+
+| Mean cores or threads | The start, to 90% (32 cores) | The feed alone (16 cores) | The load (16 cores) |
+|---|---|---|---|
+| Computing: user code | 24 | 4.9 | 9.8 |
+| Sending and receiving: the kernel and its network stack | 7, mostly page faults and process starts | 1.4 | 4.3 |
+| Idle with a disk request pending | 0 | 0.4 | 0.1 |
+| Idle | 0 | 9.2 | 1.9 |
+| Servers: running; waiting for a core | 3.7; 6.6 | 0.4; 0.0 | 9.8; 10.5 |
+| 399 workers: running; waiting for a core | 18; 282 | 5.2; 0.2 | 3.4; 19 |
+| The hub's worker: running; waiting for a core | 0.2; 0.3 | 1.27; 0.06 | 0.83; 0.57 |
+
+- **The machine is busy, so each site needs less to do.** No one waits for the disk or for a neighbor. The servers take 98 µs per request, and the generator 58 µs for the other end of the same connections.
+- **The tail is the hub's worker.** It needs 1.27 cores, and holds the GIL for 59% of the time. Under load it gets 0.83, and waits in the run queue for 0.57 s of each second, although 1.9 cores are idle.
+  It kept 79% of its updates and used 84% of its neighbors. Its worst edge had 6.2 batches a minute.
+- In each minute's burst the small workers need one more core, and up to 80 of them wait for it.
