@@ -17,6 +17,7 @@ from pathlib import Path
 import click
 import numpy as np
 
+from benchmarks.busy_site.edits import plan_edits
 from benchmarks.busy_site.stream_clients import run_stream_clients
 from benchmarks.busy_site.testbed import Testbed, create_directory, sum_cpu_times_s
 from benchmarks.hot_site.measurements import print_result
@@ -26,6 +27,8 @@ from verification.load_generator.runner import SiteLoad, Workload, generate_load
 from verification.record import read_requests
 
 PROCESS_COUNT = 8  # of the clients
+EDIT_PERIOD_S = 4
+RELOAD_FIELDS = ("request_count", "error_count", "defect_count", "p99_ms", "max_ms")
 LARGE_SITE_SIZE = 1000  # detectors, from which 1% of the requests are for the whole site
 
 repeats_option = click.option("--repeats", "repeat_count", default=3)
@@ -110,6 +113,35 @@ def measure_clients(
         print_result("clients", result | summarize_histogram(build_histogram(requests[~is_whole])))
         if is_large:
             print_result("whole site", summarize_histogram(build_histogram(requests[is_whole])))
+
+
+@main.command("reload")
+@repeats_option
+@clients_option
+@click.option("--rate", default=15_000, help="Requests per second.")
+@click.pass_obj
+def measure_reloads(testbed: Testbed, repeat_count: int, client_count: int, rate: int) -> None:
+    """Replace each configuration file under load, and measure the requests that follow."""
+    for _ in range(repeat_count):
+        with testbed.run_site() as site, tempfile.TemporaryDirectory() as directory:
+            edits = plan_edits(Path(site.region.sites[0].directory))
+            workload = Workload(rate, (len(edits) + 1) * EDIT_PERIOD_S, process_count=PROCESS_COUNT)
+            loads, edit_times = [SiteLoad(1, client_count, 1.0)], []
+            with generate_load(site.region, workload, Path(directory), loads) as load:
+                for _, paths in edits:
+                    time.sleep(EDIT_PERIOD_S)
+                    edit_times.append(time.time())
+                    if paths:
+                        os.replace(*paths)
+                load.wait_for_summary()
+            requests = read_requests(Path(directory))
+        for name, edit_time in zip((name for name, _ in edits), edit_times, strict=True):
+            delays_s = requests["scheduled_us"] / 1e6 - edit_time
+            rows = requests[(delays_s >= 0) & (delays_s < EDIT_PERIOD_S)]
+            slow_count = int((rows["latency_us"] > 10_000).sum())
+            result = summarize_histogram(build_histogram(rows))
+            result = {key: result[key] for key in RELOAD_FIELDS}
+            print_result(name, result | {"count_over_10_ms": slow_count})
 
 
 @main.command("streams")

@@ -4,7 +4,8 @@ Usage: python -m benchmarks.busy_site.synthetic_site SITE_DIR NEIGHBOR_COUNT [SE
 
 It makes 2 steps a second, and a third of the detectors have a flag. At a large site, each step
 changes three whole blocks and a hundredth of the detectors, which lie in most of the other blocks.
-Each minute, and at once on SIGUSR1, the origin moves and every detector changes.
+Each minute, and at once on SIGUSR1, the origin moves and every detector changes. It follows a
+change of the site's detectors.
 """
 
 import os
@@ -17,12 +18,14 @@ from pathlib import Path
 import numpy as np
 from msgspec import msgpack
 
-from splitcast.ipc.interfaces import ServerInterface, WorkerArguments
+from splitcast.ipc.interfaces import ServerInterface, WorkerArguments, WorkerInterface
 from splitcast.ipc.publication import Publication, PublicationEncoder
 from splitcast.ipc.shared_publication import PublicationWriter
 from splitcast.ipc.shared_record import SharedRecord
+from splitcast.schema.forecast import Forecast
 from splitcast.site import server_main, worker_main
 from splitcast.system.clocks import read_monotonic
+from splitcast.system.priority import WorkerPriority, lower_own_priority
 from tests.support.api import build_forecast, build_status
 
 STEP_PERIOD_S = 0.5
@@ -36,30 +39,48 @@ def list_neighbor_ids(neighbor_count: int) -> list[str]:
     return [f"s{index:03}" for index in range(neighbor_count)]
 
 
-def run_worker(arguments: WorkerArguments, directory: str) -> None:
-    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
-    channel = worker_main._open_channel(arguments.channel_descriptor)
-    configuration = channel.call_method(ServerInterface.get_configuration)
-    detector_ids = configuration.manifest.sites[configuration.site_id].detectors
-    neighbor_ids, generator = list_neighbor_ids(int(sys.argv[2])), np.random.default_rng(0)
+class SyntheticWorker(WorkerInterface):
+    is_reconfigured = True
+
+    def request_reconfiguration(self) -> None:
+        self.is_reconfigured = True
+
+
+def build_site_forecast(site_id: str, detector_ids: tuple[str, ...], generator) -> Forecast:
     rows = generator.permutation(len(detector_ids))
-    block_rows = tuple(np.array_split(rows, -(-len(rows) // BLOCK_SIZE)))
-    forecast = build_forecast(
-        site_id=configuration.site_id,
+    return build_forecast(
+        site_id=site_id,
         mode="joint",
         missing_neighbors=(),
         origin=int(time.time()) // 60 * 60,
         detector_ids=detector_ids,
         detector_flags={"stale": list(detector_ids[::3])},
-        block_rows=block_rows,
+        block_rows=tuple(np.array_split(rows, -(-len(rows) // BLOCK_SIZE))),
         **{name: np.zeros((len(rows), 3), np.float32) for name in ARRAY_NAMES},
     )
+
+
+def run_worker(arguments: WorkerArguments, directory: str) -> None:
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+    lower_own_priority(WorkerPriority())
+    channel = worker_main._open_channel(arguments.channel_descriptor)
+    channel.add_target(worker := SyntheticWorker())
+    neighbor_ids, generator = list_neighbor_ids(int(sys.argv[2])), np.random.default_rng(0)
+    forecast = None
     writer, encoder = (
         PublicationWriter(SharedRecord(arguments.publication_descriptor)),
         PublicationEncoder(),
     )
     status, has_new_origin = msgpack.encode(build_status()), True
     for step in range(100, 10**9):
+        if worker.is_reconfigured:
+            worker.is_reconfigured = False
+            configuration = channel.call_method(ServerInterface.get_configuration)
+            detector_ids = configuration.manifest.sites[configuration.site_id].detectors
+            if forecast is None or forecast.detector_ids != detector_ids:
+                forecast = build_site_forecast(configuration.site_id, detector_ids, generator)
+                rows, block_rows = np.arange(len(detector_ids)), forecast.block_rows
+                has_new_origin = True
         changes = {"step": step, "neighbor_steps": dict.fromkeys(neighbor_ids, step - 1)}
         if has_new_origin or len(block_rows) > CHANGED_BLOCK_COUNT:
             blocks = generator.choice(len(block_rows), CHANGED_BLOCK_COUNT)

@@ -96,14 +96,16 @@ class Testbed:
 
 
 @contextmanager
-def create_directory(detector_count: int, base_port: int) -> Iterator[Path]:
+def create_directory(detector_count: int, base_port: int, *options: object) -> Iterator[Path]:
     """Yield a region of one site with HTTPS and without readings."""
     with tempfile.TemporaryDirectory() as name:
         topology, directory = Path(name), Path(name, "region")
-        rows = "".join(f"d{index:06},hub\n" for index in range(detector_count))
-        (topology / "detectors.csv").write_text(f"detector_id,site_id\n{rows}")
-        (topology / "links.csv").write_text("from_detector,to_detector\n")
-        options = ["--topology", topology, "--time-zone", "UTC", "--base-port", base_port]
+        rows = "".join(f"d{x:06},hub,{52 + x / 1e5},{5 + x / 1e5}\n" for x in range(detector_count))
+        (topology / "detectors.csv").write_text(f"detector_id,site_id,latitude,longitude\n{rows}")
+        pairs = [(end - gap, end) for gap in (1, 2) for end in range(gap, detector_count)]
+        rows = "".join(f"d{start:06},d{end:06},500\n" for start, end in pairs)
+        (topology / "links.csv").write_text(f"from_detector,to_detector,distance_m\n{rows}")
+        options += "--topology", topology, "--time-zone", "UTC", "--base-port", base_port
         run_command("region", "create", directory, *options, "--https")
         update_inventory(directory, build_inventory(directory))
         yield directory

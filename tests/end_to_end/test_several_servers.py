@@ -1,5 +1,6 @@
 """A site with several server processes keeps its promises across all of them."""
 
+import json
 import re
 import shutil
 import signal
@@ -19,7 +20,9 @@ from msgspec.structs import replace
 
 from splitcast.cluster.inventory import build_inventory
 from splitcast.region.certificates import generate_api_identity
+from splitcast.region.membership import read_card
 from splitcast.server.extra_server import PROBLEM_TIMEOUT_S
+from splitcast.system.files import write_toml
 from tests.support.cluster import (
     create_two_site_region,
     get_json,
@@ -37,6 +40,20 @@ import os
 from splitcast.server import server_count
 server_count.CONNECTIONS_PER_SERVER, server_count.MIN_QUIET_S = 20, 0.5
 os.sched_getaffinity = lambda _: set(range({SERVER_COUNT}))
+from splitcast.cli.main import main
+main()
+"""
+# Every manifest counts as large, and its read lasts while the file `gate` exists.
+GATED_READS = """
+import asyncio, os, sys
+from splitcast.server import configuration_loader, deferred_reads, site_server
+configuration_loader.MAX_PARSED_BYTES, site_server.MAX_POST_DELAY_S = 0, 60
+gate, run_child = sys.argv.pop(1), deferred_reads._run_child
+async def run_gated_child(read):
+    while os.path.exists(gate):
+        await asyncio.sleep(0.01)
+    return await run_child(read)
+deferred_reads._run_child = run_gated_child
 from splitcast.cli.main import main
 main()
 """
@@ -226,6 +243,31 @@ def test_every_server_has_the_last_valid_certificate(tmp_path, stack):
     Path(site.directory, "api-key.pem").write_text(identity.key_pem)
     Path(site.ca_file).write_text(identity.certificate_pem)
     connect_to_servers(site, process.pid, 2, stack)
+
+
+def test_requests_and_revocations_do_not_wait_for_a_large_file(tmp_path, stack):
+    site, gate = build_inventory(create_two_site_region(tmp_path))[0], tmp_path / "gate"
+    command = [sys.executable, "-c", GATED_READS, gate, "site", "run", site.directory]
+    process = stack.enter_context(subprocess.Popen([*command, "--servers", "2"]))
+    stack.callback(process.kill)
+    wait_until_mode(site, "local_only")
+    clients = connect_to_servers(site, process.pid, 2, stack)
+    gate.touch()
+    card = read_card(path := Path(site.directory, "card.toml"))
+    detectors, coordinates = (*card.detectors, "new"), {"new": (52.0, 5.0)}
+    write_toml(path, replace(card, detectors=detectors, coordinates=coordinates))
+    with poll_servers(connect_to_servers(site, process.pid, 2, stack)) as answers:
+        assert_revocation_holds(site, clients)
+    assert {response.status for *_, response in answers} == {200}
+    assert_steps_never_decrease(answers)
+    assert clients[1].send_request("/v1/forecast?detectors=new").status == 400
+    reading = {"timestamp": int(time.time()) // 60 * 60 - 600, "detector_id": "new", "flow": 5}
+    clients[1].start_request("/v1/readings", {"readings": [reading]})
+    gate.unlink()
+    assert json.load(clients[1].connection.getresponse())["accepted"] == 1
+    for client in clients:
+        path = "/v1/forecast?detectors=new&format=geojson"
+        wait_until(lambda c=client, p=path: b'"coordinates":[5.0,52.0]' in c.send_request(p).body)
 
 
 def test_first_503_of_an_extra_server_names_the_cause(tmp_path, stack):

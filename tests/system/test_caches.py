@@ -1,4 +1,6 @@
 import pickle
+import time
+from unittest.mock import Mock
 
 from splitcast.system.caches import CachingPickler, FileCache
 from splitcast.system.files import replace_file
@@ -24,3 +26,10 @@ def test_receiver_keeps_its_object_while_the_value_is_unchanged():
     assert receiver.decode_value(bytes(bytearray(sender.encode_value(value)))) is first
     assert receiver.decode_value(sender.encode_value({"a": [2]})) == {"a": [2]}
     assert pickle.loads(sender.encode_value(value)) == value
+
+
+def test_throttled_decoding_sleeps_between_the_frames(monkeypatch):
+    monkeypatch.setattr(time, "sleep", sleep := Mock())
+    data = CachingPickler().encode_value(value := [str(index) for index in range(100_000)])
+    assert CachingPickler().decode_value(data, is_throttled=True) == value
+    assert sleep.call_count >= len(data) // 70_000

@@ -3,6 +3,7 @@
 It reads the same shared record as the main server, with the leases of a replica. It learns of a
 change of the tokens by SIGIO, from the kernel or from the main server, and then holds its requests
 until it has the main server's state. So it never accepts a token that another process refuses.
+A changed manifest follows in the background, since unpickling a hub's takes 0.1 s.
 """
 
 import asyncio
@@ -10,6 +11,7 @@ import os
 import socket
 import time
 from collections.abc import Callable, Sequence
+from functools import partial
 from math import inf
 from pathlib import Path
 
@@ -20,6 +22,7 @@ from splitcast.http.server_table import ServerTable
 from splitcast.ipc.channel import Channel
 from splitcast.ipc.shared_publication import Leases, PublicationReader, ServedForecast
 from splitcast.ipc.shared_record import SharedRecord
+from splitcast.region.manifest import Manifest
 from splitcast.server.api_server import ApiServer
 from splitcast.server.configuration_watcher import ConfigurationWatcher
 from splitcast.server.server_interfaces import (
@@ -29,6 +32,8 @@ from splitcast.server.server_interfaces import (
     ServingState,
 )
 from splitcast.server.site_endpoints import ServerUsage
+from splitcast.settings.routes import read_routes
+from splitcast.settings.site_configuration import PICKLERS, SiteConfiguration, read_local_manifest
 from splitcast.system.clocks import read_monotonic
 
 LEASE_POLL_PERIOD_S = 0.001  # only while requests wait
@@ -60,18 +65,29 @@ class LeaseWaiter:
 class ExtraBackend:
     """The `ServingBackend` of an extra server."""
 
-    def __init__(self, channel: Channel, client_sender: socket.socket, state: ServingState) -> None:
-        self._channel, self._client_sender = channel, client_sender
+    def __init__(
+        self,
+        channel: Channel,
+        client_sender: socket.socket,
+        directory: Path,
+        state: ServingState,
+        manifest: Manifest,
+    ) -> None:
+        self._channel, self._client_sender, self._directory = channel, client_sender, directory
         self._problem_messages: list[str] = []
         self._problem_task: asyncio.Task[None] | None = None
         self._problem_expiry = -inf  # of `_problem_messages`
         self._read_waiter = LeaseWaiter(lambda: self._get_leases()[:2])
         self._access_waiter = LeaseWaiter(lambda: self._get_leases()[2:])
         self._record_path = ""
-        self.apply_state(state)
+        self.apply_state(state, manifest)
 
-    def apply_state(self, state: ServingState) -> None:
-        self.state, self.configuration = state, state.configuration
+    def apply_state(self, state: ServingState, manifest: Manifest) -> None:
+        """The configuration has no peers, and only the documents that this process reads."""
+        self.state = state
+        self.configuration = SiteConfiguration(
+            self._directory, state.settings, manifest, {}, documents={read_routes: state.routes}
+        )
         if state.record_path != self._record_path:
             self._record_path = state.record_path
             self._reader = PublicationReader(SharedRecord(os.open(state.record_path, os.O_RDWR)))
@@ -138,6 +154,8 @@ class ExtraServer(ExtraServerInterface):
         self._api: ApiServer | None = None
         self._hold: asyncio.Future[None] | None = None
         self._drain_timer: asyncio.Handle | None = None
+        self._manifest_number = -1  # of `_manifest`
+        self._manifest_lock, self._manifest_changed = asyncio.Lock(), asyncio.Event()
 
     async def run_server(self) -> None:
         """Run until the main server kills this process."""
@@ -147,14 +165,9 @@ class ExtraServer(ExtraServerInterface):
             connection = socket.socket(fileno=arguments.channel_descriptor)
             await channel.loop.create_unix_connection(lambda: channel, sock=connection)
             backend, api = await self._start_api()
-            while True:
-                release_requests = await watcher.wait_for_change(None)
-                number = backend.state.number
-                if state := await channel.start_call(MainServerInterface.fetch_state, number):
-                    backend.apply_state(state)
-                    api.reload()
-                    api.set_certificate(state.certificate)
-                release_requests()
+            await asyncio.gather(
+                self._follow_state(watcher, backend, api), self._follow_manifest(backend, api)
+            )
 
     def get_usage(self) -> ServerUsage:
         assert self._api is not None
@@ -170,12 +183,47 @@ class ExtraServer(ExtraServerInterface):
             self._drain_timer.cancel()
         self._drain_timer = self._channel.loop.call_soon(self._drain) if is_retiring else None
 
+    async def _follow_state(
+        self, watcher: ConfigurationWatcher, backend: ExtraBackend, api: ApiServer
+    ) -> None:
+        while True:
+            release_requests = await watcher.wait_for_change(None)
+            number = backend.state.number
+            if state := await self._channel.start_call(MainServerInterface.fetch_state, number):
+                if state.parameters != self._manifest.parameters:  # they have the values' units
+                    await self._load_manifest(state.manifest_number)
+                backend.apply_state(state, self._manifest)
+                api.reload()
+                api.set_certificate(state.certificate)
+                if state.manifest_number > self._manifest_number:
+                    self._manifest_changed.set()
+            release_requests()
+
+    async def _follow_manifest(self, backend: ExtraBackend, api: ApiServer) -> None:
+        while await self._manifest_changed.wait():
+            self._manifest_changed.clear()
+            await self._load_manifest(backend.state.manifest_number)
+            backend.apply_state(backend.state, self._manifest)
+            api.reload()
+
+    async def _load_manifest(self, min_number: int) -> None:
+        async with self._manifest_lock:
+            if self._manifest_number < min_number:
+                number, data = await self._channel.start_call(MainServerInterface.fetch_manifest)
+                decode_value = partial(PICKLERS[read_local_manifest].decode_value, data)
+                self._manifest: Manifest = (
+                    await asyncio.to_thread(decode_value, True) if self._api else decode_value()
+                )
+                self._manifest_number = number
+
     async def _start_api(self) -> tuple[ExtraBackend, ApiServer]:
         arguments, channel = self._arguments, self._channel
         state = await channel.start_call(MainServerInterface.fetch_state, -1)
+        await self._load_manifest(state.manifest_number)
         client_sender = socket.socket(fileno=arguments.clients_descriptor)
         client_sender.setblocking(False)
-        backend = ExtraBackend(channel, client_sender, state)
+        directory = Path(arguments.directory)
+        backend = ExtraBackend(channel, client_sender, directory, state, self._manifest)
         table = ServerTable(arguments.table_descriptor, arguments.server_index)
         endpoints = [*self._endpoints, *state.main_endpoints]
         self._api = api = ApiServer(backend, endpoints, table, lambda: backend.state.bucket_rows)

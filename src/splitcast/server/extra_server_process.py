@@ -17,7 +17,7 @@ from splitcast.http.request_body import RequestBody
 from splitcast.http.request_parser import Request
 from splitcast.http.responses import encode_error_response
 from splitcast.ipc.channel import Channel
-from splitcast.server.processes import start_process
+from splitcast.server.processes import reap_process, start_process
 from splitcast.server.router import Router
 from splitcast.server.server_interfaces import (
     ExtraServerArguments,
@@ -28,7 +28,6 @@ from splitcast.server.server_interfaces import (
 from splitcast.server.site_endpoints import ServerUsage
 from splitcast.system.clocks import read_monotonic
 
-REAP_POLL_PERIOD_S = 0.02
 # A job must expire here before it does in the extra server, whose client may then send another.
 TIMEOUT_LEAD_S = 0.05
 
@@ -40,6 +39,7 @@ class ExtraServerProcess(MainServerInterface):
         self,
         router: Router,
         fetch_state: Callable[[int], Awaitable[ServingState | None]],
+        fetch_manifest: Callable[[], tuple[int, bytes]],
         list_problem_messages: Callable[[], list[str]],
     ) -> None:
         self.pid: int | None = None
@@ -48,6 +48,7 @@ class ExtraServerProcess(MainServerInterface):
         self.silence_s = 0.0  # since the last answer to `request_usage`; its caller adds to it
         self._router = router
         self._fetch_state, self._list_problem_messages = fetch_state, list_problem_messages
+        self._fetch_manifest = fetch_manifest
         self._channel = Channel(asyncio.get_running_loop())
         self._channel.add_target(self)
         self._usage_call: asyncio.Future[ServerUsage] | None = None
@@ -78,10 +79,8 @@ class ExtraServerProcess(MainServerInterface):
             finally:
                 self.is_serving = False
                 self.send_signal(signal.SIGKILL)
-        while not (result := os.waitpid(self.pid, os.WNOHANG))[0]:
-            await asyncio.sleep(REAP_POLL_PERIOD_S)
-        self.pid = None
-        return os.waitstatus_to_exitcode(result[1])
+        exit_status, self.pid = await reap_process(self.pid), None
+        return exit_status
 
     def send_signal(self, signal_number: signal.Signals) -> None:
         if self.pid:
@@ -113,6 +112,9 @@ class ExtraServerProcess(MainServerInterface):
 
     async def fetch_state(self, known_number: int) -> ServingState | None:
         return await self._fetch_state(known_number)
+
+    def fetch_manifest(self) -> tuple[int, bytes]:
+        return self._fetch_manifest()
 
     def list_problem_messages(self) -> list[str]:
         return self._list_problem_messages()

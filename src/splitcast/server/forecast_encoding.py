@@ -65,7 +65,8 @@ class ForecastEncoder:
 
     def try_set_manifest(self, manifest: Manifest) -> bool:
         """Return False if it changes a response. A hub's new encoder takes 0.1 s to fill."""
-        if self._content is not None and not self.detectors.has_same_labels(manifest):
+        is_new = self._content is not None and manifest is not self._manifest
+        if is_new and not self.detectors.has_same_labels(manifest):
             return False
         self._manifest = manifest
         return True

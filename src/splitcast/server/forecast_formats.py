@@ -54,7 +54,7 @@ class Detectors:
         self.coordinates = manifest.coordinates
         self._labels = _list_labels(manifest, table.ids)
         self.digest = xxh3_64_intdigest(encoded_table + orjson.dumps(self._labels))
-        self.ids, self.keys = table.ids, [quote(each).encode() for each in table.ids]
+        self.ids, self.keys = table.ids, _encode_keys(table.ids)
         self.block_rows: list[Integers] = [rows.astype(int) for rows in table.list_block_rows()]
         self.blocks_by_row = np.empty(len(table.ids), int)
         for index, rows in enumerate(self.block_rows):
@@ -301,6 +301,11 @@ class GeoJsonLayout(ResponseLayout):
             }
             properties = values_template % tuple(row.split(b","))
             self.entries[key] = orjson.dumps(feature)[:-2] + properties
+
+
+def _encode_keys(detector_ids: Sequence[str]) -> list[bytes]:
+    """One call is faster than one for each id. An id is printable, so it has no newline."""
+    return quote("\n".join(detector_ids), safe="/\n").encode().splitlines()
 
 
 def _list_labels(manifest: Manifest, detector_ids: Iterable[str]) -> list[object]:

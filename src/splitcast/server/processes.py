@@ -25,6 +25,7 @@ from splitcast.system.tuning import configure_process
 
 THREAD_POLL_PERIOD_S = 0.02
 MAX_THREAD_POLL_COUNT = 10
+REAP_POLL_PERIOD_S = 0.02
 
 logger = logging.getLogger(__name__)
 
@@ -50,6 +51,13 @@ async def start_process(
     finally:
         for descriptor in descriptors:
             os.set_inheritable(descriptor, False)
+
+
+async def reap_process(pid: int) -> int:
+    """Wait for the end of a child, and return its exit status."""
+    while not (result := os.waitpid(pid, os.WNOHANG))[0]:
+        await asyncio.sleep(REAP_POLL_PERIOD_S)
+    return os.waitstatus_to_exitcode(result[1])
 
 
 def fork_process(

@@ -7,8 +7,10 @@ from splitcast.http.endpoint import Endpoint
 from splitcast.http.rate_limits import BucketRows
 from splitcast.http.request_parser import Request
 from splitcast.http.tls import Certificate
+from splitcast.schema.region_parameters import RegionParameters
 from splitcast.server.site_endpoints import ServerUsage
-from splitcast.settings.site_configuration import SiteConfiguration
+from splitcast.settings.routes import Route
+from splitcast.settings.site_configuration import SiteSettings
 
 
 class ExtraServerArguments(NamedTuple):
@@ -26,7 +28,10 @@ class ServingState(NamedTuple):
     """What an extra server needs to answer as the main one does."""
 
     number: int  # rises with every change
-    configuration: SiteConfiguration
+    settings: SiteSettings
+    routes: dict[str, Route]
+    parameters: RegionParameters
+    manifest_number: int  # rises with every change of the manifest, which is fetched separately
     certificate: Certificate | None  # the last valid one, whatever the files hold now
     bucket_rows: BucketRows
     record_path: str  # of the SharedRecord to serve from
@@ -39,6 +44,9 @@ class MainServerInterface(Protocol):
 
     async def fetch_state(self, known_number: int) -> ServingState | None:
         """Read changed files first. Return None if the state is still that of `known_number`."""
+
+    def fetch_manifest(self) -> tuple[int, bytes]:
+        """Return the number and the pickle of the current manifest."""
 
     def answer_request(self, request: Request, wait_start_time: float | None) -> Awaitable[bytes]:
         """With `wait_start_time`, the client's socket has been passed just before this call."""

@@ -25,6 +25,7 @@ from splitcast.server.server_count import (
 from splitcast.server.server_interfaces import ExtraServerArguments, ServingState
 from splitcast.server.site_endpoints import ServerUsage, build_site_endpoints
 from splitcast.server.site_server import SiteServer
+from splitcast.settings.routes import read_routes
 from splitcast.system.clocks import read_monotonic
 
 MIN_CHECK_PERIOD_S = 0.25
@@ -130,13 +131,19 @@ class ServerPool:
         endpoints = [*self._site_endpoints, *self.api.router.file_endpoints]
         return ServingState(
             self._state_number,
-            site.configuration,
+            site.configuration.settings,
+            site.configuration.documents.get(read_routes, {}),
+            site.configuration.manifest.parameters,
+            site.manifest_number,
             self.api.get_certificate(),
             self._buckets.rows,
             f"/proc/{os.getpid()}/fd/{site.source.get_record().descriptor}",
             site.has_replicas(),
             [dataclasses.replace(each, handler=id, thread="main") for each in endpoints],
         )
+
+    def _fetch_manifest(self) -> tuple[int, bytes]:
+        return self._site.manifest_number, self._site.configuration.encode_manifest()
 
     def _observe_connections(self) -> None:
         """Many clients may connect between two checks, and they would all stay here."""
@@ -206,7 +213,7 @@ class ServerPool:
     async def _run_server(self, index: int) -> None:
         site, table = self._site, self._table
         process = self._processes[index] = ExtraServerProcess(
-            self.api.router, self._fetch_state, site.list_problem_messages
+            self.api.router, self._fetch_state, self._fetch_manifest, site.list_problem_messages
         )
         descriptors = -1, -1, self._listener.socket.fileno(), table.descriptor
         arguments = ExtraServerArguments(str(site.configuration.directory), index, *descriptors)

@@ -22,13 +22,16 @@ from splitcast.ipc.shared_publication import ServedForecast
 from splitcast.schema.problems import Problem, ProblemClock
 from splitcast.schema.status import SiteStatus
 from splitcast.server.configuration_loader import ConfigurationLoader
+from splitcast.server.deferred_reads import run_deferred_read
 from splitcast.server.forecast_source import ForecastSource, LocalForecastSource
 from splitcast.server.post_monitor import PostMonitor
 from splitcast.server.worker_supervisor import WorkerSupervisor
 from splitcast.settings.site_configuration import SiteConfiguration
+from splitcast.system.caches import FileCache
 
 MAX_SILENCE_S = 3.0  # of a worker, before it is a problem
 PROBLEM_PERIOD_S = 30.0
+MAX_POST_DELAY_S = 3.0  # for a deferred read; below the timeout of a post
 MAX_ORIGIN_AGE = 2  # in intervals
 MIN_OUTDATED_AGE_S = 20.0  # a new origin waits a few seconds for its readings
 
@@ -43,8 +46,10 @@ class SiteServer(ServerInterface):
         configuration: SiteConfiguration,
         configuration_version: Hashable,
         supervisor: WorkerSupervisor,
+        file_cache: FileCache | None = None,
     ) -> None:
         self.configuration = configuration
+        self.manifest_number = 0  # counts the changes of `configuration.manifest`
         self.channel = Channel(asyncio.get_running_loop())
         self.worker_started = asyncio.Event()
         self.worker_error: SplitcastError | OSError | None = None  # that ended the last worker
@@ -53,11 +58,12 @@ class SiteServer(ServerInterface):
         self.add_server_counts: Callable[[SiteStatus], object] = lambda _: None
         self.stop_requested = asyncio.Event()
         self.thread_error: SplitcastError | None = None
-        self.loader = ConfigurationLoader(configuration_version)
+        self.loader = ConfigurationLoader(configuration_version, file_cache)
         self._supervisor = supervisor
         self._worker_configuration = configuration
         self._configuration_number = 0
         self._reload_lock = asyncio.Lock()
+        self._read_task: asyncio.Task[None] | None = None  # while the loader has deferred reads
         self._document_version: object = None  # the source's, at the last reload
         self._reader = LocalForecastSource(supervisor.publication_record)
         self.source: ForecastSource = self._reader  # replaced when the site gets replicas
@@ -154,7 +160,9 @@ class SiteServer(ServerInterface):
         self._worker_configuration = self.configuration
         return self.configuration
 
-    def get_post_configuration(self) -> tuple[int, SiteConfiguration]:
+    async def get_post_configuration(self) -> tuple[int, SiteConfiguration]:
+        """A post that follows a change of the detectors waits until that has been parsed."""
+        await self.wait_for_deferred_reads(MAX_POST_DELAY_S)
         return self._configuration_number, self.configuration
 
     def get_store_ids(self) -> list[tuple[int, int]] | None:
@@ -184,25 +192,46 @@ class SiteServer(ServerInterface):
             self.stop_after_failure(error)
 
     async def reload_configuration(self) -> None:
-        """Apply the files if they have changed, or if the last attempt failed."""
+        """Apply the files if they have changed, or if the last attempt failed.
+
+        Access settings always apply at once. A large file applies after its deferred read.
+        """
         self.source.request_document_update()
         async with self._reload_lock:
             document_version = self.source.get_document_version()
             await self._load_files()
             self._document_version = document_version
 
+    async def wait_for_deferred_reads(self, timeout_s: float | None = None) -> None:
+        if self._read_task:
+            await asyncio.wait([self._read_task], timeout=timeout_s)
+
     async def _load_files(self) -> None:
-        running = self.configuration
-        if (result := await asyncio.to_thread(self.loader.load_changes, running)) is None:
+        running, loader = self.configuration, self.loader
+        if (result := await asyncio.to_thread(loader.load_changes, running)) is None:
             return
-        with report_failure(self._failures, CONFIGURATION_REJECTED):
-            if result.errors:
-                raise InputError("; ".join(result.errors))
+        if loader.deferred_reads and not self._read_task:
+            self._read_task = asyncio.create_task(self._run_deferred_reads())
+            self._configuration_number += 1  # the next post calls `get_post_configuration`
+        if result.errors or not loader.deferred_reads:
+            with report_failure(self._failures, CONFIGURATION_REJECTED):
+                if result.errors:
+                    raise InputError("; ".join(result.errors))
         if result.has_new_files or result.configuration != running:
+            self.manifest_number += result.configuration.manifest is not running.manifest
             self.configuration = result.configuration
             self.apply_access()
-            if not result.errors:
+            if loader.is_complete:
                 logger.info("configuration reloaded")
+
+    async def _run_deferred_reads(self) -> None:
+        try:
+            while reads := self.loader.deferred_reads:
+                for read in reads:
+                    await run_deferred_read(read, self.loader.cache)
+                await self.reload_configuration()
+        finally:
+            self._read_task = None
 
     def apply_access(self) -> None:
         """Give the API and the worker the current configuration, with the committed access."""

@@ -5,6 +5,7 @@ import hmac
 import ipaddress
 import os
 import secrets
+from collections import defaultdict
 from collections.abc import Callable, Hashable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field, fields
@@ -22,6 +23,7 @@ from splitcast.region.documents import DOCUMENT_NAMES, get_document_directory
 from splitcast.region.fingerprints import compute_fingerprint
 from splitcast.region.manifest import (
     MANIFEST_VERSION,
+    LocalManifest,
     Manifest,
     SiteEntry,
     compute_manifest_digest,
@@ -113,7 +115,9 @@ class ListenSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     https: HttpsMode = "auto"
 
 
-_manifest_codec = CachingPickler[Manifest]()
+# By the function that reads the document. Every process of a site gets each new configuration, and
+# pickling a hub's manifest takes 0.1 s.
+PICKLERS: defaultdict[Callable[..., Any], CachingPickler[Any]] = defaultdict(CachingPickler)
 _manifest_digests = LastResultCache(compute_manifest_digest)
 
 
@@ -130,12 +134,17 @@ class SiteConfiguration:
     documents: Mapping[Callable[[Path], Any], Any] = field(default_factory=dict)
 
     def __getstate__(self) -> dict[str, Any]:
-        """Every process of a site gets each new configuration, and a hub's manifest takes 0.1 s."""
         state = {each.name: getattr(self, each.name) for each in fields(self)}
-        return state | {"manifest": _manifest_codec.encode_value(self.manifest)}
+        documents = {key: PICKLERS[key].encode_value(x) for key, x in self.documents.items()}
+        return state | {"manifest": self.encode_manifest(), "documents": documents}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
-        vars(self).update(state, manifest=_manifest_codec.decode_value(state["manifest"]))
+        manifest = PICKLERS[read_local_manifest].decode_value(state["manifest"])
+        documents = {key: PICKLERS[key].decode_value(x) for key, x in state["documents"].items()}
+        vars(self).update(state, manifest=manifest, documents=documents)
+
+    def encode_manifest(self) -> bytes:
+        return PICKLERS[read_local_manifest].encode_value(self.manifest)
 
     @property
     def site_id(self) -> str:
@@ -296,27 +305,37 @@ def select_peers(manifest: Manifest, settings: SiteSettings) -> dict[str, SiteEn
 def load_site_configuration(
     directory: Path, settings: SiteSettings | None = None, cache: FileCache | None = None
 ) -> SiteConfiguration:
-    """With a `cache`, the manifest and the card are parsed only if their files have changed."""
+    """With a `cache`, the manifest and the card are not parsed again while they are unchanged."""
     cache = cache or FileCache()
     settings = settings or read_settings(directory)
-    manifest_path = get_document_directory(directory) / MANIFEST_FILE
-    if not manifest_path.exists():
-        raise InputError(f"{manifest_path} does not exist; run `splitcast site join` first")
-    manifest = cache.read_file(manifest_path, read_manifest)
-    if settings.site_id not in manifest.sites:
-        raise InputError(f"{manifest_path} does not list site {settings.site_id!r}")
+    documents = get_document_directory(directory)
+    paths = documents / MANIFEST_FILE, documents / CARD_FILE
+    manifest = cache.read_files(paths, read_local_manifest, documents, settings.site_id)
     recorded, parameter_error = read_recorded_parameters(directory) or manifest.parameters, ""
     try:
         validate_parameter_change(recorded, manifest.parameters)
     except InputError as error:
         parameters = restore_fixed_parameters(recorded, manifest.parameters)
         manifest, parameter_error = replace(manifest, parameters=parameters), str(error)
-    card_path = manifest_path.with_name(CARD_FILE)
-    card = cache.read_file(card_path, read_card) if card_path.exists() else None
-    if card and card.site_id == settings.site_id:
-        manifest = apply_own_detectors(manifest, card)
+        if isinstance(manifest, LocalManifest):
+            published = replace(manifest.published, parameters=parameters)
+            manifest = replace(manifest, published=published)
     peers = select_peers(manifest, settings)
     return SiteConfiguration(directory, settings, manifest, peers, parameter_error)
+
+
+def read_local_manifest(
+    document_directory: Path, site_id: str, previous: Manifest | None = None
+) -> Manifest:
+    """Return the joined manifest with the card's detectors. `previous` saves parsing the former."""
+    manifest_path, card_path = document_directory / MANIFEST_FILE, document_directory / CARD_FILE
+    if not manifest_path.exists():
+        raise InputError(f"{manifest_path} does not exist; run `splitcast site join` first")
+    manifest = get_published_manifest(previous) if previous else read_manifest(manifest_path)
+    if site_id not in manifest.sites:
+        raise InputError(f"{manifest_path} does not list site {site_id!r}")
+    card = read_card(card_path) if card_path.exists() else None
+    return apply_own_detectors(manifest, card) if card and card.site_id == site_id else manifest
 
 
 def read_recorded_parameters(directory: Path) -> RegionParameters | None:

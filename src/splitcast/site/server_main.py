@@ -4,7 +4,8 @@ import asyncio
 import gc
 import logging
 import signal
-from collections.abc import Hashable
+from collections.abc import Callable
+from functools import partial
 from importlib import import_module
 from pathlib import Path
 
@@ -22,16 +23,13 @@ from splitcast.server.server_pool import ServerPool
 from splitcast.server.site_server import SiteServer
 from splitcast.server.worker_supervisor import WorkerSupervisor
 from splitcast.settings.replica_settings import read_replica_settings
-from splitcast.settings.site_configuration import (
-    SiteConfiguration,
-    get_configuration_version,
-    load_site_configuration,
-)
+from splitcast.settings.site_configuration import get_configuration_version, load_site_configuration
 from splitcast.site.extra_server_main import run_extra_server_process
 from splitcast.site.membership import MembershipService
 from splitcast.site.replica_start import ReplicaStarter
 from splitcast.site.worker_main import run_worker_process
 from splitcast.storage.common.lock import lock_site_directory
+from splitcast.system.caches import FileCache
 from splitcast.system.clocks import read_monotonic
 from splitcast.system.logs import configure_logging
 from splitcast.system.priority import prioritize_serving_thread, select_worker_priority
@@ -68,29 +66,26 @@ def run_site_process(
             from splitcast.replica.repair import prepare_start
 
             prepare_start(directory)
-        version = get_configuration_version(directory)
-        configuration = load_documents(load_site_configuration(directory), errors=[])
+        version, cache = get_configuration_version(directory), FileCache()
+        configuration = load_site_configuration(directory, cache=cache)
+        configuration = load_documents(configuration, [], cache)
         gc.freeze()  # a full collection would pause serving, and copy the shared pages
         detector_count = len(configuration.manifest.sites[configuration.site_id].detectors)
         priority = select_worker_priority(colocated_count, detector_count)
         supervisor = WorkerSupervisor(directory, priority, lock_descriptor, run_worker_process)
         configure_logging()
-        uvloop.run(
-            _serve_site(
-                configuration, version, supervisor, start_time, lock_descriptor, server_count
-            )
-        )
+        create_site = partial(SiteServer, configuration, version, supervisor, cache)
+        uvloop.run(_serve_site(create_site, supervisor, start_time, lock_descriptor, server_count))
 
 
 async def _serve_site(
-    configuration: SiteConfiguration,
-    configuration_version: Hashable,
+    create_site: Callable[[], SiteServer],
     supervisor: WorkerSupervisor,
     start_time: float,
     lock_descriptor: int,
     server_count: int | None,
 ) -> None:
-    site = SiteServer(configuration, configuration_version, supervisor)
+    site = create_site()
     site.channel.add_target(ReplicaStarter(site, supervisor, start_time))
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         site.channel.loop.add_signal_handler(signal_number, site.stop_requested.set)
@@ -136,6 +131,7 @@ async def _run_api(site: SiteServer, pool: ServerPool, membership: MembershipSer
     with watcher.watch_files(site.configuration.directory):
         await site.worker_started.wait()
         await site.reload_configuration()
+        await site.wait_for_deferred_reads()
         pool.start_servers()
         logger.info("site started", extra={"site_id": site.configuration.site_id})
         while True:
