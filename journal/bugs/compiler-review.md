@@ -49,5 +49,6 @@ That was measured on blocks of 40 to 45 detectors. It would matter only at a lar
 A second reader reproduced it: if files are installed between a starting site's imports and `pin_release`, the traces of the old code were saved under the new files' key, and gave wrong values after every restart.
 `pin_release` now lists the files that have changed since the import, and such a process uses a random key.
 
-**Open, found by reading:** the history files' `_compute_code_digest` has the same race, so old code can save screened history under a new release's key. Deleting `state/history/` clears it.
-A random key there would also differ from that of the builder processes, and that was not tried. A change between the imports of `compiler.loops` and `release`, a few milliseconds, is not noticed either.
+The history files' key had the same race, which `tests/worker/test_history_key.py` reproduced. It is now random too, if one of the files that it covers has changed, and the builder processes get it from their worker.
+Those run the pinned files, so until its restart such a site may serve blocks that either release has screened. Its next start builds them all again.
+A change between the imports of `compiler.loops` and `release`, a few milliseconds, is not noticed.

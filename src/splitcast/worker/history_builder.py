@@ -11,6 +11,7 @@ import sys
 import time
 from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 from typing import Literal
 
@@ -29,7 +30,7 @@ from splitcast.storage.readings.store import ReadingStore
 from splitcast.system.memory_file import create_memory_file
 from splitcast.system.priority import end_with_parent
 from splitcast.system.tuning import configure_process
-from splitcast.worker.history_file import HistoryFile
+from splitcast.worker.history_file import HistoryFile, compute_code_digest
 from splitcast.worker.history_reader import (
     find_window_times,
     get_loadable_end,
@@ -56,6 +57,7 @@ class _Job(Struct):
     site_ids: tuple[str, ...]
     blocks: list[tuple[tuple[str, ...], dict[str, str], list[list[int]]]]  # ids, aliases, nearby
     task: Task
+    code_digest: bytes
 
 
 def build_blocks(
@@ -150,7 +152,8 @@ def _spawn_builder(
     task: Task,
 ) -> int:
     items = [(block.detector_ids, block.aliases, block.nearby.tolist()) for block in blocks]
-    job = _Job(blocks[0].parameters, blocks[0].annotations, site_ids, items, task)
+    parameters, annotations = blocks[0].parameters, blocks[0].annotations
+    job = _Job(parameters, annotations, site_ids, items, task, compute_code_digest())
     content = msgpack.encode(job)
     with open(create_memory_file("splitcast-history", len(content)), "wb", 0) as file:
         file.write(content)
@@ -165,20 +168,21 @@ def _run_job(state_directory: Path, job: _Job) -> None:
         blocks.append(block := History(job.parameters, detector_ids, (), aliases))
         block.set_nearby(np.array(nearby, np.int64))
         block.set_annotations(job.annotations)
+    create_file = partial(HistoryFile, state_directory, code_digest=job.code_digest)
     with closing(ReadingStore(state_directory, job.parameters.interval_s)) as store:
-        loaded = (_load_block(state_directory, block) for block in blocks)
+        loaded = (_load_block(create_file(block), block) for block in blocks)
         if job.task == "export":
             ScreeningFile(state_directory, store).save_snapshots(loaded)
         elif job.task == "screen":
             for block in loaded:
-                HistoryFile(state_directory, block).save_readings(block, {})
+                create_file(block).save_readings(block, {})
         else:
             for block, digests in build_blocks(store, job.site_ids, blocks, lambda: None):
-                HistoryFile(state_directory, block).save_readings(block, digests)
+                create_file(block).save_readings(block, digests)
 
 
-def _load_block(state_directory: Path, block: History) -> History:
-    file, loaded = HistoryFile(state_directory, block, True), block.create_empty_copy()
+def _load_block(file: HistoryFile, block: History) -> History:
+    loaded = block.create_empty_copy()
     if file.load_readings(loaded) is None:
         raise SplitcastError(f"{file.index_path} is missing or invalid")
     loaded.screen_readings()  # a file may have derived readings

@@ -31,7 +31,12 @@ from numpy.typing import NDArray
 from splitcast.history.history import History
 from splitcast.history.ring import Ring
 from splitcast.history.screened_readings import ScreenedReadings
-from splitcast.release import PACKAGE_DIRECTORY, list_package_files, read_package_file
+from splitcast.release import (
+    PACKAGE_DIRECTORY,
+    changed_paths,
+    list_package_files,
+    read_package_file,
+)
 from splitcast.schema.time_grid import TimeGrid
 from splitcast.storage.common.checksums import CHECKSUM_SIZE, add_checksum, compute_checksum
 from splitcast.storage.readings.records import ChunkDigests
@@ -65,9 +70,18 @@ class _Index(Struct):
 class HistoryFile:
     """Saves and maps the readings of one block. Only one thread at a time may use it."""
 
-    def __init__(self, state_directory: Path, block: History, is_read_only: bool = False) -> None:
-        """With `is_read_only`, saving and deleting do nothing."""
-        self._is_read_only = is_read_only
+    def __init__(
+        self,
+        state_directory: Path,
+        block: History,
+        is_read_only: bool = False,
+        code_digest: bytes | None = None,
+    ) -> None:
+        """With `is_read_only`, saving and deleting do nothing.
+
+        `code_digest` is the worker's `compute_code_digest`, if this process is a child of it.
+        """
+        self._is_read_only, self._code_digest = is_read_only, code_digest
         name = xxhash.xxh3_128_hexdigest(msgpack.encode(block.detector_ids))
         self._data_path = state_directory / HISTORY_DIRECTORY / f"{name}.data"
         self.index_path = self._data_path.with_suffix(".index")
@@ -81,7 +95,7 @@ class HistoryFile:
             content = self.index_path.read_bytes()
             if compute_checksum(content[CHECKSUM_SIZE:]) != content[:CHECKSUM_SIZE]:
                 return None
-            if not content[CHECKSUM_SIZE:].startswith(key := _compute_key(block)):
+            if not content[CHECKSUM_SIZE:].startswith(key := self._compute_key(block)):
                 return None
             index = msgpack.decode(content[CHECKSUM_SIZE + len(key) :], type=_Index)
             file = _open_locked(self._data_path, os.O_RDWR)
@@ -107,7 +121,7 @@ class HistoryFile:
         def exchange(readings: ScreenedReadings) -> ScreenedReadings:
             if block.needs_reload:  # the readings are not those of its key
                 return readings
-            file, index = self._write_files(_compute_key(block), readings, chunk_digests)
+            file, index = self._write_files(self._compute_key(block), readings, chunk_digests)
             self._mapped = file, index
             return _map_readings(file, index, block.grid)
 
@@ -125,6 +139,12 @@ class HistoryFile:
         for path in () if self._is_read_only else (self.index_path, self._data_path):
             with suppress(OSError):
                 path.unlink()
+
+    def _compute_key(self, block: History) -> bytes:
+        """Return a digest of all that the saved readings depend on, apart from what they record."""
+        scope = block.parameters, block.detector_ids, block.aliases, sorted(block.exclusions)
+        code_digest = self._code_digest or compute_code_digest()
+        return xxhash.xxh3_128_digest(msgpack.encode([code_digest, scope]))
 
     def _write_files(
         self, key: bytes, readings: ScreenedReadings, chunk_digests: ChunkDigests
@@ -315,17 +335,15 @@ def _round_to_pages(size: int) -> int:
     return -(-size // PAGE_SIZE) * PAGE_SIZE
 
 
-def _compute_key(block: History) -> bytes:
-    """Return a digest of all that the saved readings depend on, apart from what they record."""
-    scope = block.parameters, block.detector_ids, block.aliases, sorted(block.exclusions)
-    return xxhash.xxh3_128_digest(msgpack.encode([_compute_code_digest(), scope]))
-
-
 @cache
-def _compute_code_digest() -> bytes:
+def compute_code_digest() -> bytes:
+    """Return a digest of the code that screens and saves readings, or a random one if unknown."""
+    packages = (PACKAGE_DIRECTORY / name for name in ("compiler", "history", "schema"))
+    paths = [path for package in packages for path in sorted(list_package_files(package))]
+    paths.append(Path(__file__))
+    if not {*paths}.isdisjoint(changed_paths):  # the imported code may differ from those files
+        return os.urandom(16)
     digest = xxhash.xxh3_128(np.__version__.encode())
-    for package in ("compiler", "history", "schema"):
-        for path in sorted(list_package_files(PACKAGE_DIRECTORY / package)):
-            digest.update(read_package_file(path))
-    digest.update(read_package_file(Path(__file__)))
+    for path in paths:
+        digest.update(read_package_file(path))
     return digest.digest()
