@@ -1,6 +1,6 @@
 """How a worker changes its site's readings and documents: directly, or through the replicas."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Protocol
 
@@ -28,17 +28,21 @@ class CommandWriter(Protocol):
 
 
 class LocalCommandWriter:
-    """Writes to the site's own directory. The caller serializes `apply_operation`."""
+    """Writes to the site's own directory. The caller serializes the operations."""
 
     def __init__(self, directory: Path, readings: ReadingStore) -> None:
         self._directory, self._readings = directory, readings
         self._version_marker = open_version_marker(directory)
 
     def apply_operation(self, operation: Operation, job_id: int = 0) -> OperationResult:
-        self._readings.require_capacity(operation)
-        result = self._readings.apply_operation(operation)
+        return self.apply_operations([operation])[0]
+
+    def apply_operations(self, operations: Sequence[Operation]) -> list[OperationResult]:
+        for operation in operations:
+            self._readings.require_capacity(operation)
+        results = self._readings.apply_operations(operations)
         self._version_marker.write_id(self._readings.written_version)
-        return result
+        return results
 
     def update_file(self, name: str, transform: Callable[[bytes], bytes], job_id: int = 0) -> None:
         with lock_site_files(self._directory, FILE_LOCK_TIMEOUT_S):

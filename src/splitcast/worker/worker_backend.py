@@ -4,7 +4,7 @@ import os
 import signal
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent import futures
 from contextlib import nullcontext
 from contextvars import ContextVar
@@ -24,6 +24,7 @@ from splitcast.storage.readings.store import ReadingStore
 from splitcast.system.tuning import SwitchInterval
 from splitcast.worker.command_writer import CommandWriter, LocalCommandWriter
 from splitcast.worker.endpoints.routes import answer_worker_request
+from splitcast.worker.group_commit import GroupCommitter
 from splitcast.worker.history_loader import MIN_SCATTERED_BLOCK_COUNT
 from splitcast.worker.monitors.screening_monitor import ScreeningMonitor
 from splitcast.worker.period_guard import PeriodGuard
@@ -52,7 +53,9 @@ class WorkerBackend:
         self.configuration = self.post_configuration = configuration
         self._channel, self._runtime, self._readings = channel, runtime, readings
         self.role: StepRole | None = None  # None without replicas
-        self.writer: CommandWriter = LocalCommandWriter(configuration.directory, readings)
+        self._local_writer = LocalCommandWriter(configuration.directory, readings)
+        self.writer: CommandWriter = self._local_writer
+        self._committer = GroupCommitter(self._apply_locally)
         self.live_write_time: float | None = None  # of the first since `Maintenance` has reset it
         self.write_lock = threading.Lock()  # no local write is in progress when replication starts
         update_annotations = partial(self.update_file, ANNOTATIONS_FILE)
@@ -105,8 +108,7 @@ class WorkerBackend:
         operation = self._add_aliases(operation)
         self._runtime.writing_thread_ids.add(thread_id := threading.get_ident())
         try:
-            with self.write_lock:
-                result = None if self.role else self.writer.apply_operation(operation)
+            result = None if self.role else self._committer.apply_operation(operation)
             if result is None:  # replicated commands wait for their round trips concurrently
                 result = self.writer.apply_operation(operation, _JOB_ID.get())
             _JOB_ID.set(0)
@@ -124,6 +126,13 @@ class WorkerBackend:
             futures.wait([self._loading_thread.submit(self._runtime.load_readings)], LOAD_TIMEOUT_S)
         self._observe_load(version, is_loaded)
         return result
+
+    def _apply_locally(self, operations: list[Operation]) -> Sequence[OperationResult | None]:
+        """Return None for each, and apply none, if replication has started meanwhile."""
+        with self.write_lock:
+            if self.role:
+                return [None] * len(operations)
+            return self._local_writer.apply_operations(operations)
 
     def _load_queued_write(self, version: int) -> None:
         is_loaded = self._runtime.load_recent_writes()

@@ -6,6 +6,8 @@ replaces them. journal/large-history.md has the gain.
 """
 
 from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -13,7 +15,7 @@ from msgspec.structs import replace
 from splitcast.schema.readings import ReadingBlock
 from splitcast.storage.readings.chunks import Chunk, select_times
 from splitcast.storage.readings.layers import Layer, combine_layers
-from splitcast.storage.readings.records import Records
+from splitcast.storage.readings.records import MAX_INDEX, Records
 from splitcast.storage.readings.stamps import decode_chunk, encode_chunk, find_newest_stamp
 
 MIN_CHUNK_BYTES = 32_768  # a smaller chunk costs little more than the other pages of a commit
@@ -23,11 +25,30 @@ MAX_APPENDED_CHUNK_COUNT = 4
 MAX_POSTED_CHUNK_COUNT = 2  # a post to more would only displace its own appendices
 
 
+class _IndexedLayer(NamedTuple):
+    layer: Layer
+    detector_ids: frozenset[str]
+    last_timestamp: int  # of its appendix, or MAX_INDEX in the base
+
+
+@dataclass
+class _AppendedChunk:
+    base_version: int
+    appendix_count: int
+    layers: list[_IndexedLayer]  # of the base, and then of each appendix
+
+
+# By index. With it, a post reads only the newest appendix, and not the megabytes of its chunk.
+# It is valid only after a commit, since the versions of an aborted transaction are used again.
+ChunkCache = dict[int, _AppendedChunk]
+
+
 def select_covered_layers(
     records: Records,
     index: int,
     new_layers: Sequence[Layer],
     aliases: Mapping[str, str],
+    cache: ChunkCache,
 ) -> list[Layer] | None:
     """Return the chunk's layers within the cells of a post, or None if it must be rewritten.
 
@@ -35,23 +56,16 @@ def select_covered_layers(
     """
     if any(layer.period_s for layer in new_layers):
         return None
-    base = records.read_base_chunk(index)
-    if base is None or base.count_value_bytes() < MIN_CHUNK_BYTES:
-        return None
-    if (
-        newest := records.read_newest_appendix(index)
-    ) and newest.position + 1 >= MAX_APPENDIX_COUNT:
-        return None
-    layers = records.read_base_layers(index, base)
-    if any(layer.period_s > 0 for layer in layers):  # a sum depends on more than the post's cells
+    if (layers := _read_appendable_layers(records, index, cache)) is None:
         return None
     block = new_layers[0].content.get_block()
-    for appendix in records.read_appendices(index, block.timestamps.item(0)):
-        layers += appendix.list_layers()
-    if aliases and any(aliases.keys() & {*x.content.get_block().detector_ids} for x in layers):
+    start, detector_ids, covered = block.timestamps.item(0), {*block.detector_ids}, []
+    layers = [item for item in layers if item.last_timestamp >= start]
+    if aliases and not all(item.detector_ids.isdisjoint(aliases) for item in layers):
         return None  # the write renames those columns
-    detector_ids, covered = {*block.detector_ids}, []
-    for layer in (item for item in layers if _has_common_cell(item.content, block, detector_ids)):
+    for layer, stored_ids, _ in layers:
+        if detector_ids.isdisjoint(stored_ids) or not _has_common_cell(layer.content, block):
+            continue
         stored = decode_chunk(layer.content)
         if content := encode_chunk(stored.align_cells(block), layer.content.imported):
             if find_newest_stamp(content) >= find_newest_stamp(new_layers[0].content):
@@ -70,14 +84,49 @@ def merge_oldest_appendices(records: Records) -> None:
         records.write_chunk(index, chunk, chunk, records.read_layers(index, chunk))
 
 
-def _has_common_cell(content: Chunk, block: ReadingBlock, detector_ids: set[str]) -> bool:
-    """Return whether content has a value or a tombstone of detector_ids in the span of block."""
+def _read_appendable_layers(
+    records: Records, index: int, cache: ChunkCache
+) -> list[_IndexedLayer] | None:
+    """Return all layers of the chunk, or None if it takes no appendix."""
+    newest, chunk = records.read_newest_appendix(index), cache.pop(index, None)
+    if newest and newest.position + 1 >= MAX_APPENDIX_COUNT:
+        return None
+    # Any other write of a chunk merges its appendices, and so changes the version of its base.
+    if newest and chunk and chunk.base_version == newest.base_version:
+        is_next = newest.position == chunk.appendix_count
+        appendices = [newest] if is_next else records.read_appendices(index)[chunk.appendix_count :]
+    else:
+        base = records.read_base_chunk(index)
+        if base is None or base.count_value_bytes() < MIN_CHUNK_BYTES:
+            return None
+        layers = records.read_base_layers(index, base)
+        if any(item.period_s > 0 for item in layers):  # a sum depends on more than the post's cells
+            return None
+        chunk = _AppendedChunk(base.version, 0, _index_layers(layers, MAX_INDEX))
+        appendices = records.read_appendices(index)
+    for appendix in appendices:
+        chunk.layers += _index_layers(appendix.list_layers(), appendix.content.get_last_timestamp())
+        chunk.appendix_count += 1
+    if newest:
+        cache[index] = chunk
+        if len(cache) > MAX_POSTED_CHUNK_COUNT:
+            del cache[next(iter(cache))]
+    return chunk.layers
+
+
+def _index_layers(layers: list[Layer], last_timestamp: int) -> list[_IndexedLayer]:
+    return [
+        _IndexedLayer(item, frozenset(item.content.get_block().detector_ids), last_timestamp)
+        for item in layers
+    ]
+
+
+def _has_common_cell(content: Chunk, block: ReadingBlock) -> bool:
+    """Return whether content has a value or a tombstone of block's detectors in its span."""
     start, end = block.timestamps.item(0), block.timestamps.item(-1) + 1
     if content.get_last_timestamp() < start or content.get_first_timestamp() >= end:
         return False
-    stored = content.get_block()
-    if detector_ids.isdisjoint(stored.detector_ids):
-        return False
+    stored, detector_ids = content.get_block(), {*block.detector_ids}
     columns = [column for column, key in enumerate(stored.detector_ids) if key in detector_ids]
     arrays = select_times(stored, start, end).values.values()
     return not all(np.isnan(array[:, columns]).all() for array in arrays)

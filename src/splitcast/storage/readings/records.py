@@ -207,6 +207,10 @@ class Records:
             metadata.stamp = (metadata.version + 1) * STAMP_STEP
         return metadata
 
+    def begin_operation(self) -> None:
+        """The next write of a chunk gets a new version."""
+        self._has_new_version = False
+
     def write_metadata(self) -> None:
         self._write_record(METADATA_KEY, replace(self.metadata, format_version=FORMAT_VERSION))
 
@@ -570,7 +574,7 @@ class Records:
         return replace(merged, version=appendices[-1].content.version)
 
     def _advance_version(self, index: int, previous_version: int) -> int:
-        """Return the version of this transaction, and delete the key of previous_version."""
+        """Return the version of this operation, and delete the key of previous_version."""
         self.metadata.version += not self._has_new_version
         self._has_new_version = True
         self.transaction.delete(get_key(VERSION_PREFIX, previous_version, index))

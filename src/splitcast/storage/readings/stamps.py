@@ -153,11 +153,11 @@ def merge_newest(chunks: Sequence[Chunk]) -> Chunk:
         return replace(merge_chunks(chunks), stamps=runs)
     blocks = [decode_chunk(chunk) for chunk in chunks]
     merged = StampedBlock(*unite_axes(blocks), {}, {})
+    get_column = _index_columns(merged.detector_ids).__getitem__
     for block in blocks:  # each costs as much as its own cells, since there may be thousands
         cells: Any = merged.timestamps.searchsorted(block.timestamps)
         if block.detector_ids != merged.detector_ids:
-            columns = map(_index_columns(merged.detector_ids).__getitem__, block.detector_ids)
-            cells = cells[:, None], np.fromiter(columns, np.intp)
+            cells = cells[:, None], np.fromiter(map(get_column, block.detector_ids), np.intp)
         for quantity, new_values in block.values.items():
             new_stamps, is_first = block.stamps[quantity], quantity not in merged.values
             values = merged.values[quantity] = merged.get_values(quantity)

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from splitcast.storage.readings.appendices import (
     MAX_POSTED_CHUNK_COUNT,
+    ChunkCache,
     merge_oldest_appendices,
     select_covered_layers,
 )
@@ -55,8 +56,8 @@ class StateMachine:
     Every operation gets the next stamp, even one without an effect.
     """
 
-    def __init__(self, records: Records) -> None:
-        self._records = records
+    def __init__(self, records: Records, chunk_cache: ChunkCache | None = None) -> None:
+        self._records, self._chunk_cache = records, {} if chunk_cache is None else chunk_cache
         self._metadata, self._interval_s = records.metadata, records.interval_s
         self.posted_chunks: list[Chunk] = []  # the readings that a StoreReadings may have changed
 
@@ -125,7 +126,9 @@ class StateMachine:
         may_append &= len(layers_by_index) <= MAX_POSTED_CHUNK_COUNT
         for index, new_layers in layers_by_index.items():
             covered_layers = (
-                select_covered_layers(records, index, new_layers, operation.aliases)
+                select_covered_layers(
+                    records, index, new_layers, operation.aliases, self._chunk_cache
+                )
                 if may_append
                 else None
             )

@@ -4,7 +4,7 @@ import os
 import threading
 import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -15,6 +15,7 @@ from splitcast.errors import StorageError
 from splitcast.schema.readings import ReadingBlock
 from splitcast.storage.common.environment import Environment
 from splitcast.storage.common.structure import MAX_PREFETCH_BYTES
+from splitcast.storage.readings.appendices import ChunkCache
 from splitcast.storage.readings.chunks import (
     CHUNK_INTERVALS,
     Chunk,
@@ -96,6 +97,7 @@ class ReadingStore:
         self._writes: dict[int, Chunk] = {}  # by version: all that a post to this process changed
         self._write_sizes: dict[int, int] = {}  # the bytes of their values
         self._writes_lock = threading.Lock()
+        self._chunk_cache: ChunkCache = {}
         self.written_version = 0  # after this process's last operation, and so durable
         try:
             with self.open_records() as records:
@@ -108,29 +110,42 @@ class ReadingStore:
 
     def apply_operation(self, operation: Operation, log_index: int = 0) -> OperationResult:
         """Apply `operation` in one durable transaction, which also saves a nonzero `log_index`."""
-        if isinstance(operation, MergeRecords) and (
-            operation.screening or operation.screening_part
-        ):
-            self._write_restored_screening(operation)
+        return self.apply_operations([operation], log_index)[0]
+
+    def apply_operations(
+        self, operations: Sequence[Operation], log_index: int = 0
+    ) -> list[OperationResult]:
+        """Like `apply_operation` for each, with equal records and results, in one transaction."""
+        for item in operations:
+            if isinstance(item, MergeRecords) and (item.screening or item.screening_part):
+                self._write_restored_screening(item)
+        results, writes = [], dict[int, Chunk]()
         with self.open_records(is_read_only=False) as records:
-            state_machine, previous_version = StateMachine(records), records.metadata.version
-            result = state_machine.apply_operation(operation)
+            first_version = records.metadata.version
+            cache, self._chunk_cache = self._chunk_cache, {}  # until the commit has succeeded
+            for operation in operations:
+                records.begin_operation()
+                previous_version = records.metadata.version
+                state_machine = StateMachine(records, cache)
+                results.append(state_machine.apply_operation(operation))
+                version, posted = records.metadata.version, state_machine.posted_chunks
+                if posted and version > previous_version:
+                    writes[version] = merge_chunks(posted) if len(posted) > 1 else posted[0]
             records.metadata.applied_index = log_index or records.metadata.applied_index
             records.write_metadata()
             commit_id, summary = records.transaction.id(), self._summary
-        version, posted = records.metadata.version, state_machine.posted_chunks
-        if posted and version > previous_version:
-            self._keep_write(
-                version, write := merge_chunks(posted) if len(posted) > 1 else posted[0]
-            )
-            if commit_id == summary.commit_id + 1 and summary.latest_timestamp:
-                latest_timestamp = max(summary.latest_timestamp, write.get_last_timestamp())
-                self._summary = _Summary(commit_id, records.metadata, latest_timestamp)
-        self.written_version = version
+        self._chunk_cache = cache
+        for version, write in writes.items():
+            self._keep_write(version, write)
+        has_only_posts = 0 < len(writes) == records.metadata.version - first_version
+        if has_only_posts and commit_id == summary.commit_id + 1 and summary.latest_timestamp:
+            timestamps = summary.latest_timestamp, *map(Chunk.get_last_timestamp, writes.values())
+            self._summary = _Summary(commit_id, records.metadata, max(timestamps))
+        self.written_version = records.metadata.version
         if not self._is_worker:  # the worker watches for this, and not for its own writes
             with suppress(OSError):
                 os.utime(self._directory)
-        return result
+        return results
 
     def _keep_write(self, version: int, write: Chunk) -> None:
         with self._writes_lock:
@@ -325,6 +340,7 @@ class ReadingStore:
         """Replace the content by a copy of a store that has applied more of the same operations."""
         self.environment.replace_data(data_path)
         self._summary, self._writes = self._summary._replace(commit_id=-1), {}
+        self._chunk_cache = {}
 
     def close(self) -> None:
         self.environment.close()
