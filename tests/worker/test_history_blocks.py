@@ -1,10 +1,12 @@
 """A loaded history equals one that is screened from the store at once, whatever came before."""
 
 import gc
+import os
 import random
 import weakref
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -364,3 +366,25 @@ def test_expired_readings_still_mask_a_detector_that_moves_to_another_block(stor
     (tmp_path / "screening.msgpack").unlink()
     history = site.start_loader([tuple("abcdg"), tuple("efhijkl")]).history
     assert "implausible" not in history.get_detector_flags(origin)
+
+
+def test_saved_blocks_outlast_a_power_loss(store, monkeypatch, built_ids):
+    flushed_contents, fsync = {}, os.fsync
+
+    def record_flush(descriptor):
+        if (path := Path(f"/proc/self/fd/{descriptor}").resolve()).is_file():
+            flushed_contents[path] = path.read_bytes()
+        fsync(descriptor)
+
+    monkeypatch.setattr(os, "fsync", record_flush)
+    site = Site(store)
+    site.post_readings([5], "a")  # its block is saved again
+    site.follow_store()
+    site.loader = None
+    for path in site.list_files():
+        path.unlink()
+        path.write_bytes(flushed_contents.get(path, b""))
+    built_ids.clear()
+    site.loader = site.start_loader()
+    site.check_history()
+    assert built_ids == []

@@ -14,7 +14,13 @@ from splitcast.storage.readings.store import MAX_KEPT_WRITE_COUNT, ReadingStore
 from splitcast.worker import history_block_state, history_loader, worker_backend
 from splitcast.worker.worker_backend import WorkerBackend
 from tests.support.readings import START
-from tests.worker.test_history_blocks import DETECTOR_IDS, INTERVAL_S, Site, generate_readings
+from tests.worker.test_history_blocks import (
+    DETECTOR_IDS,
+    INTERVAL_S,
+    QUANTITIES,
+    Site,
+    generate_readings,
+)
 
 PARTITION = tuple(zip(DETECTOR_IDS[:6], DETECTOR_IDS[6:], strict=True))
 
@@ -190,3 +196,32 @@ def test_pass_over_the_store_adds_a_speed_after_a_scattered_correction_of_an_emp
         site.loader.load_changes()
         screen_all_blocks(site, monkeypatch)
         site.check_history()
+
+
+def test_live_post_needs_no_pass_while_an_old_correction_is_pending(site):
+    site.post_readings([5])
+    site.loader.read_new_versions()
+    post_flows(site, site.row_count, DETECTOR_IDS[:6], [60, 58, 62, 61, 63, 59])
+    assert all(state.pending for state in site.loader._states.values())
+    assert site.loader.has_version(site.store.get_version())
+
+
+@pytest.mark.parametrize("target", QUANTITIES)
+def test_deferred_values_equal_those_that_screening_stores(tmp_path, target):
+    with closing(ReadingStore(tmp_path, INTERVAL_S)) as store:
+        site = Site(store, target)
+    block, choice, deferral_count = site.loader.history.blocks[0], random.Random(0), 0
+    for number in range(150):
+        rows = sorted(choice.sample(range(4), choice.randint(1, 2)))
+        keys = choice.sample([*block.detector_ids, "unknown"], choice.randint(1, 2))
+        post = generate_readings(site.generator, np.add(rows, site.row_count + number // 4), keys)
+        del post.values[choice.choice(QUANTITIES)]
+        if "speed" in post.values and choice.random() < 0.2:
+            post.values["speed"][0, 0] = choice.choice([0, 255])
+        assert block.try_add_readings(post, may_defer=True)
+        if (deferred := block.deferred) and number % 2:
+            deferral_count += 1
+            stored = block.read_unscreened_readings(deferred.rows).values
+            expected = np.stack([stored[quantity] for quantity in deferred.quantities], 1)
+            np.testing.assert_array_equal(deferred.stored, expected)
+    assert deferral_count > 30

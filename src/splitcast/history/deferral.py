@@ -8,7 +8,8 @@ measurements.
 """
 
 from collections.abc import Mapping
-from dataclasses import dataclass, replace
+from itertools import product
+from typing import NamedTuple
 
 import numpy as np
 
@@ -26,13 +27,18 @@ MIN_SAMPLE_ROW_COUNT, MIN_SAMPLE_COUNT = 12, 6  # from which a detector's limits
 RANGE_MARGIN, LEVEL_MARGIN = 0.5, 0.05
 MIN_OBSERVED_DAYS = 1.5  # the forecast of a newer detector is computed from rounded readings
 
+_Cell = tuple[int, int, int]  # the indexes of a row, a quantity and a detector
 
-@dataclass(frozen=True, slots=True, eq=False)
-class DeferredReadings:
-    """The newest rows of one version of a block, with the readings that were deferred since."""
+
+class DeferredReadings(NamedTuple):
+    """The newest rows of one version of a block, with the readings that were deferred since.
+
+    Only `change_counts` is a snapshot. The arrays of rows may already have later deferred writes.
+    """
 
     version: int
     screened_row: int  # the newest one
+    latest_row: int  # with a screened or a deferred reading
     rows: range  # which cover every bin that has a deferrable row
     quantities: list[Quantity]
     limits: Floats  # [2, quantity, D] the lowest and highest deferrable reading, or NaN
@@ -43,40 +49,68 @@ class DeferredReadings:
     change_counts: Integers  # [D] of the writes that have changed `usable`
 
     def add_rows(
-        self, readings: ScreenedReadings, rows: Integers, values: Mapping[Quantity, Floats]
+        self,
+        readings: ScreenedReadings,
+        rows: list[int],
+        columns: list[int],
+        values: Mapping[Quantity, Floats],
     ) -> "DeferredReadings | None":
-        """Return a copy with `values` [len(rows), D], or None if they must be screened now."""
-        offsets = rows.item(0) - self.screened_row, rows.item(-1) - self.screened_row
-        if not all(offset in DEFERRABLE_ROW_OFFSETS for offset in offsets):
-            return None
-        indexes = rows - self.rows.start
-        new_posted, previous = self.posted[indexes], self.stored[indexes]
-        written = previous.copy()
+        """Add `values` [rows, columns]. Return the new state, or None if they need screening now.
+
+        A scattered post has about 5 values per block, for which NumPy's calls would cost more.
+        """
+        posted: dict[_Cell, float] = {}
+        written: dict[_Cell, float] = {}
         for quantity, array in values.items():
-            is_present = array >= 0
-            if quantity in self.quantities:
-                index = self.quantities.index(quantity)
-                np.copyto(new_posted[:, index], array, where=is_present)
-                converted = readings.convert_values(array, quantity)
-                np.copyto(written[:, index], converted, where=is_present)
-            elif is_present.any():
-                return None
-        if readings.target == "speed" and "flow" in self.quantities:  # as `write_rows` does
-            is_empty = written[:, self.quantities.index("flow")] == 0
-            if ((previous[:, self.quantities.index("flow")] == 0) & ~is_empty).any():
-                return None  # `compare_rows` ignores a speed while the ring's flow is 0
-            written[:, self.quantities.index("speed")][is_empty] = 0
-        is_changed = (written != previous) & (written >= 0)
-        if (is_changed & ~((written >= self.limits[0]) & (written <= self.limits[1]))).any():
+            if quantity not in self.quantities:
+                if (array >= 0).any():
+                    return None
+                continue
+            index = self.quantities.index(quantity)
+            cells = product([row - self.rows.start for row in rows], [index], columns)
+            converted = readings.convert_values(array, quantity).ravel().tolist()
+            for cell, value, stored in zip(cells, array.ravel().tolist(), converted, strict=True):
+                if value >= 0:
+                    posted[cell], written[cell] = value, stored
+        if not posted:
             return None
-        is_changed &= self.is_usable
-        posted, stored, usable = self.posted.copy(), self.stored.copy(), self.usable.copy()
-        posted[indexes], stored[indexes] = new_posted, written
-        usable[indexes] = np.where(is_changed, written, usable[indexes])
-        change_counts = self.change_counts + is_changed.any(axis=(0, 1))
-        return replace(
-            self, posted=posted, stored=stored, usable=usable, change_counts=change_counts
-        )
+        first_row, last_row = self.rows.start + min(posted)[0], self.rows.start + max(posted)[0]
+        if first_row - self.screened_row not in DEFERRABLE_ROW_OFFSETS:
+            return None
+        if last_row - self.screened_row not in DEFERRABLE_ROW_OFFSETS:
+            return None
+        if readings.target == "speed" and not self._add_empty_intervals(written):
+            return None
+        usable: dict[_Cell, float] = {}
+        for cell, value in written.items():
+            if value >= 0 and value != self.stored.item(cell):
+                series = cell[1:]
+                if not self.limits.item(0, *series) <= value <= self.limits.item(1, *series):
+                    return None
+                if self.is_usable.item(series):
+                    usable[cell] = value
+        for array, update in ((self.posted, posted), (self.stored, written), (self.usable, usable)):
+            for cell, value in update.items():
+                array[cell] = value
+        change_counts = self.change_counts.copy()
+        for column in {cell[2] for cell in usable}:
+            change_counts[column] += 1
+        return self._replace(latest_row=max(self.latest_row, last_row), change_counts=change_counts)
+
+    def _add_empty_intervals(self, written: dict[_Cell, float]) -> bool:
+        """Give each flow of 0 a speed of 0, as `write_rows` does. Return false if one is replaced.
+
+        `compare_rows` would ignore the speed of that interval while the ring's flow is 0.
+        """
+        if "flow" in self.quantities:
+            flow_index, speed_index = self.quantities.index("flow"), self.quantities.index("speed")
+            for row, _, column in list(written):
+                previous = self.stored.item(row, flow_index, column)
+                if written.get((row, flow_index, column), previous) == 0:
+                    written[row, speed_index, column] = 0
+                elif previous == 0:
+                    return False
+        return True
 
     def get_posted_rows(self) -> tuple[Integers, dict[Quantity, Floats]]:
         """Return the rows that have a deferred reading, and their values [row, D]."""
@@ -116,8 +150,13 @@ class DeferredReadings:
         """Return the state after a confirming screening, if the limits are still recent."""
         if readings.targets.latest_row > self.screened_row + MAX_LIMIT_AGE:
             return None
-        posted, change_counts = np.full_like(self.posted, np.nan), np.zeros_like(self.change_counts)
-        return replace(self, version=version, posted=posted, change_counts=change_counts)
+        return self._replace(
+            version=version,
+            posted=np.full_like(self.posted, np.nan),
+            stored=self.stored.copy(),
+            usable=self.usable.copy(),
+            change_counts=np.zeros_like(self.change_counts),
+        )
 
     def is_confirmed(self, readings: ScreenedReadings) -> bool:
         """Return whether the screened `readings` have the usable values that were expected."""
@@ -156,9 +195,8 @@ def start_deferral(readings: ScreenedReadings, version: int) -> DeferredReadings
     limits[:, is_excluded | (is_sample.sum(axis=0) < MIN_SAMPLE_COUNT)] = np.nan
     stored, usable = (item[-len(rows) :].copy() for item in (stored, usable))
     posted, counts = np.full_like(stored, np.nan), np.zeros(len(causes), np.int64)
-    return DeferredReadings(
-        version, latest_row, rows, quantities, limits, is_usable, posted, stored, usable, counts
-    )
+    arrays = limits, is_usable, posted, stored, usable, counts
+    return DeferredReadings(version, latest_row, latest_row, rows, quantities, *arrays)
 
 
 def _read_stored_values(

@@ -486,14 +486,16 @@ class History:
 
     def _defer_readings(self, block: ReadingBlock) -> bool:
         """Return whether block is now deferred. The caller holds the write lock."""
-        rows, values = self._align_block(block)
+        columns = self.get_columns(block.detector_ids)
+        if self.exclusions or len({*columns}) < len(block.detector_ids):  # unknown or aliased ids
+            (rows, values), columns = self._align_block(block), [*range(len(self.detector_ids))]
+        else:
+            rows, values = block.timestamps // self.grid.interval_s, block.values
         deferred = self.deferred or self._next_deferred
         deferred = deferred or start_deferral(self._readings, self.version)
-        deferred = (
-            deferred.add_rows(self._readings, rows, values) if deferred and len(rows) else None
-        )
+        deferred = deferred and deferred.add_rows(self._readings, rows.tolist(), columns, values)
         if deferred:
-            timestamp = rows.item(-1) * self.grid.interval_s
+            timestamp = deferred.latest_row * self.grid.interval_s
             self.latest_timestamp = max(self.latest_timestamp or 0, timestamp)
             self.deferred = deferred
             self.deferral_count += 1

@@ -390,5 +390,7 @@ def _find_invalid_covariates(values: Floats, quantity: Quantity) -> Booleans:
     """Return where values of a quantity beside the target count as missing."""
     if quantity == "flow":
         return (values > MAX_COVARIATE_FLOW) | np.isin(values, ERROR_CODES)
-    # A speed of 0 means that no vehicle passed, or that none was measured.
-    return np.asarray((values > MAX_COVARIATE) | ((values == 0) & (quantity == "speed")))
+    is_invalid: Booleans = values > MAX_COVARIATE
+    if quantity == "speed":  # 0 means that no vehicle passed, or that none was measured
+        is_invalid |= values == 0
+    return is_invalid

@@ -10,6 +10,7 @@ import signal
 import sys
 import time
 from collections.abc import Callable, Generator, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
@@ -173,12 +174,14 @@ def _run_job(state_directory: Path, job: _Job) -> None:
         loaded = (_load_block(create_file(block), block) for block in blocks)
         if job.task == "export":
             ScreeningFile(state_directory, store).save_snapshots(loaded)
-        elif job.task == "screen":
-            for block in loaded:
-                create_file(block).save_readings(block, {})
-        else:
-            for block, digests in build_blocks(store, job.site_ids, blocks, lambda: None):
+            return
+        screened: Iterator[tuple[History, ChunkDigests]] = ((block, {}) for block in loaded)
+        if job.task == "build":
+            screened = build_blocks(store, job.site_ids, blocks, lambda: None)
+        with ThreadPoolExecutor(1) as executor:  # the next block is screened during a flush
+            for block, digests in screened:
                 create_file(block).save_readings(block, digests)
+                executor.submit(create_file(block).sync_files)
 
 
 def _load_block(file: HistoryFile, block: History) -> History:

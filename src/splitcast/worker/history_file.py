@@ -1,6 +1,6 @@
 """state/history/: the screened readings of each block, which the worker maps into its memory.
 
-The files are derived from the reading store, so none is flushed. Each use verifies their
+The files are derived from the reading store, so no save is atomic. Each use verifies their
 checksums, and a block whose files are missing, torn or of other code is built again.
 
     NAME.data   the large arrays, each in an extent of whole pages
@@ -40,7 +40,7 @@ from splitcast.release import (
 from splitcast.schema.time_grid import TimeGrid
 from splitcast.storage.common.checksums import CHECKSUM_SIZE, add_checksum, compute_checksum
 from splitcast.storage.readings.records import ChunkDigests
-from splitcast.system.files import PRIVATE_MODE
+from splitcast.system.files import PRIVATE_MODE, sync_directory
 
 HISTORY_DIRECTORY = "history"
 PAGE_SIZE = 4096  # also the size from which an array gets an extent
@@ -132,6 +132,12 @@ class HistoryFile:
         except OSError:
             self.delete_files()
             raise
+
+    def sync_files(self) -> None:
+        """Make the last save outlast a power loss. It takes no lock of the block."""
+        with suppress(OSError):
+            for path in (self._data_path, self.index_path, *self.index_path.parents[:2]):
+                sync_directory(path)  # it syncs a regular file too
 
     def delete_files(self) -> None:
         """Existing mappings stay valid."""

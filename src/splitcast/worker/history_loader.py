@@ -143,8 +143,6 @@ class HistoryLoader:
             return False
         is_locked = self._locks.changes.acquire(blocking=False)
         try:
-            # Otherwise an older value may still replace one of these, so a pass must repeat them.
-            is_final = is_locked and not any(state.pending for state in self._states.values())
             written_version = self._store.written_version
             parts: defaultdict[History, list[ReadingBlock]] = defaultdict(list)
             versions = []
@@ -152,6 +150,13 @@ class HistoryLoader:
                 self._recent_version = version
                 if (write := self._store.get_write(version)) and self._collect_recent(write, parts):
                     versions.append(version)
+            # Otherwise an older value may still replace one of these, so a pass must repeat them.
+            is_final = is_locked and not any(
+                have_common_time(item, pending)
+                for block, items in parts.items()
+                for pending in [*self._states[block].pending]
+                for item in items
+            )
             is_scattered = len(parts) >= MIN_SCATTERED_BLOCK_COUNT
             added = [
                 block.try_add_readings(merge_blocks(items), RECENT_TIMEOUT_S, is_scattered)
@@ -556,6 +561,8 @@ class HistoryLoader:
             state.has_failed_save = True
         else:
             state.has_failed_save = False
+            if len(self.history.blocks) > 1 and not self._is_read_only:  # one is quickly built
+                state.file.sync_files()
 
     def _accept_restored_screening(self) -> None:
         """What a restored screening file has learned replaces what the blocks have."""

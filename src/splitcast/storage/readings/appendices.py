@@ -61,7 +61,7 @@ def select_covered_layers(
     block = new_layers[0].content.get_block()
     start, detector_ids, covered = block.timestamps.item(0), {*block.detector_ids}, []
     layers = [item for item in layers if item.last_timestamp >= start]
-    if aliases and not all(item.detector_ids.isdisjoint(aliases) for item in layers):
+    if (alias_ids := {*aliases}) and not all(alias_ids.isdisjoint(x.detector_ids) for x in layers):
         return None  # the write renames those columns
     for layer, stored_ids, _ in layers:
         if detector_ids.isdisjoint(stored_ids) or not _has_common_cell(layer.content, block):
