@@ -51,4 +51,5 @@ A second reader reproduced it: if files are installed between a starting site's 
 
 The history files' key had the same race, which `tests/worker/test_history_key.py` reproduced. It is now random too, if one of the files that it covers has changed, and the builder processes get it from their worker.
 Those run the pinned files, so until its restart such a site may serve blocks that either release has screened. Its next start builds them all again.
-A change between the imports of `compiler.loops` and `release`, a few milliseconds, is not noticed.
+
+A change between the imports of `compiler.loops` and `release` was not noticed either. The time is now taken in the package's `__init__.py`, before any other module is read, and on the coarse clock that stamps the files.

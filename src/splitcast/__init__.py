@@ -1,9 +1,13 @@
 """Traffic forecasters trained jointly by road operators that share no readings."""
 
 import os
+import time
 from contextlib import suppress
 
 __version__ = "0.7.0.dev0"
+
+# Every other module is read later. It is CLOCK_REALTIME_COARSE, which also stamps the files.
+IMPORT_TIME_NS = time.clock_gettime_ns(5)
 
 # The matrices are too small to gain from BLAS threads, and each thread costs memory in every site.
 # OpenBLAS reads this variable when NumPy is first imported.

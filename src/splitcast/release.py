@@ -11,7 +11,6 @@ import os
 import runpy
 import signal
 import sys
-import time
 import zlib
 from collections.abc import Iterable, Sequence
 from importlib.machinery import ModuleSpec, SourceFileLoader
@@ -35,20 +34,21 @@ release.run_pinned_module(files, sys.argv.pop(1))
 """
 
 _pinned_files: dict[str, _PinnedFile] = {}  # by absolute path
-# The compiler imports this module, so the modules that use it are read at about this time or later.
-_IMPORT_TIME = time.time()
-# Those that changed between then and `pin_release`. An imported module may differ from its copy.
+# Those that changed between the package's import and `pin_release`. An imported module may then
+# differ from its copy.
 changed_paths: list[Path] = []
 
 
 def pin_release() -> None:
+    from splitcast import IMPORT_TIME_NS  # `_BOOTSTRAP` runs this module before the package
+
     if _pinned_files:
         return
     for path in list_package_files(PACKAGE_DIRECTORY):
         level = 0 if path.suffix == ".npz" else 1  # weights hardly compress
         stats = {"mtime": (status := path.stat()).st_mtime, "size": status.st_size}
         _pinned_files[str(path)] = zlib.compress(path.read_bytes(), level), stats
-        if path.stat().st_ctime >= _IMPORT_TIME:
+        if path.stat().st_ctime_ns >= IMPORT_TIME_NS:
             changed_paths.append(path)
     sys.meta_path.insert(0, _PinnedFinder())
 

@@ -27,3 +27,24 @@ def test_programs_of_a_release_that_changed_during_the_start_are_never_reused(tm
         for action in ("edit", "none", "none")
     )
     assert during != after == again
+
+
+EARLY_EDIT_SCRIPT = """
+import time
+from pathlib import Path
+from splitcast.compiler import loops
+with Path(loops.__file__).open("a") as file:
+    file.write("# another release")
+time.sleep(0.05)
+from splitcast import release
+release.pin_release()
+print(*(path.name for path in release.changed_paths))
+"""
+
+
+def test_change_before_the_import_of_the_release_module_is_noticed(tmp_path):
+    ignore = shutil.ignore_patterns("__pycache__")
+    shutil.copytree(PACKAGE_DIRECTORY, tmp_path / "splitcast", ignore=ignore)
+    environment = os.environ | {"PYTHONPATH": str(tmp_path)}
+    command = [sys.executable, "-P", "-c", EARLY_EDIT_SCRIPT]
+    assert "loops.py" in subprocess.check_output(command, env=environment, text=True).split()
