@@ -1,6 +1,6 @@
 # RP55: a successor serves the detectors of an earlier manifest
 
-State: partly fixed
+State: fixed
 
 Found by the [national fault check](../national-faults.md), in run 7.
 
@@ -8,7 +8,9 @@ Cause: After `site update`, each worker serves its former history until it has l
 
 Fix: Such a replica has the fault `loading_detectors`. It hands over to a voter that has loaded, and waits 12 s for one.
 
-What remains: after those 12 s it trains with the former detectors. Waiting without limit would stop the training and freeze every forecast of the site for the sake of one
-detector. A successor could instead adopt the new list at once and serve `null` only for the changed blocks, which was not built.
+At first it trained with the former detectors after those 12 s. Now it starts no engine until it has loaded the change. The inherited forecast is served meanwhile, with its true step and origin, and the replica
+already pulls the sources, so that a feed without history loses nothing. Adopting the new list at once, with `null` for the changed blocks, would take forecasts from up to a few hundred detectors for the sake of one.
 
-Test: the expected failure `tests/replica/test_replica.py::test_successor_does_not_serve_the_detectors_of_an_earlier_manifest`.
+A successor whose server is still reading the changed files does not know that it is behind. So it also waits, for up to 12 s, if the inherited forecast has a list of detectors that its worker has not had.
+
+Tests: `test_successor_does_not_serve_the_detectors_of_an_earlier_manifest` in tests/replica/test_replica.py. Two cases of `test_loading_successor_keeps_the_inherited_forecast_for_a_while` required the wrong start, and now forbid it.

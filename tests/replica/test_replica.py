@@ -46,6 +46,7 @@ from splitcast.storage.steps.checkpoints import CheckpointStore
 from splitcast.system.clocks import read_monotonic
 from tests.support.api import build_forecast, build_status
 from tests.support.cluster import create_two_site_region, wait_until
+from tests.support.engine import EngineDriver
 from tests.support.readings import START, create_flows
 
 FALLBACK = build_forecast(mode="local_only", neighbor_steps={})
@@ -128,47 +129,70 @@ def read_flow(replica, timestamp=START):
     return block.values["flow"][0, block.detector_ids.index("a0")]
 
 
+def create_successor(monkeypatch, runtime, is_takeover=True, is_serving=True):
+    """Return its role and a forecast's detectors, which it has inherited and loaded."""
+    driver = EngineDriver().start_serving()
+    forecast, checkpoint = driver.get_forecast(), driver.engine.checkpoint
+    lease = Mock()
+    lease.publication.forecast = PublicationEncoder().encode_saved_publication(forecast, checkpoint)
+    service = Mock(node=Mock(is_takeover=is_takeover), lease=lease if is_serving else None)
+    channel = Mock(call_method=lambda method: method(Mock(_service=service)))
+    runtime.engine.recovery.remembered_record.epoch = 0
+    role = ReplicaRole(channel, Mock(), runtime, Mock(), Mock())
+    role.get_lease, role._can_start_engine, role.role_changed = lambda: (1, 99.0), bool, Mock()
+    role._record_served_forecast = Mock()
+    monkeypatch.setattr("splitcast.replica.role.request_maintenance", list)
+    return role, forecast.detector_ids
+
+
+def count_engine_starts(monkeypatch, role, now):
+    monkeypatch.setattr("splitcast.replica.role.read_monotonic", lambda: now)
+    role.wait_for_training(Mock(), Mock())
+    return role._runtime.start_training.call_count
+
+
 @pytest.mark.parametrize(
     ("is_takeover", "is_serving", "is_loaded", "has_new_detectors", "expected_counts"),
     [
         (True, True, False, False, [0, 1]),
-        (True, True, True, True, [0, 1]),
+        (True, True, True, True, [0, 0]),
         (True, True, True, False, [1, 1]),
         (False, True, False, False, [1, 1]),
         (True, False, False, False, [1, 1]),
-        (True, False, True, True, [1, 1]),
+        (True, False, True, True, [0, 0]),
+        (True, True, False, True, [0, 0]),
     ],
 )
 def test_loading_successor_keeps_the_inherited_forecast_for_a_while(
     monkeypatch, is_takeover, is_serving, is_loaded, has_new_detectors, expected_counts
 ):
-    runtime, start_counts = Mock(network=None, has_outdated_detectors=has_new_detectors), []
+    runtime = Mock(network=None, has_outdated_detectors=has_new_detectors)
     runtime.loader.history.blocks = [Mock(is_loaded=is_loaded)]
-    runtime.engine.recovery.remembered_record.epoch = 0
-    service = Mock(node=Mock(is_takeover=is_takeover), lease=Mock() if is_serving else None)
-    channel = Mock(call_method=lambda method: method(Mock(_service=service)))
-    role = ReplicaRole(channel, Mock(), runtime, Mock(), Mock())
-    role.get_lease, role._can_start_engine, role.role_changed = lambda: (1, 99.0), bool, Mock()
-    monkeypatch.setattr("splitcast.replica.role.request_maintenance", list)
-    for now in (0.0, 15.0):
-        monkeypatch.setattr("splitcast.replica.role.read_monotonic", lambda now=now: now)
-        role.wait_for_training(Mock(), Mock())
-        start_counts.append(runtime.start_training.call_count)
-    assert start_counts == expected_counts
+    role, detector_ids = create_successor(monkeypatch, runtime, is_takeover, is_serving)
+    runtime.loader.history.detector_ids = detector_ids
+    assert [count_engine_starts(monkeypatch, role, now) for now in (0.0, 15.0)] == expected_counts
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RP55: no voter has loaded them")
 def test_successor_does_not_serve_the_detectors_of_an_earlier_manifest(monkeypatch):
-    runtime = Mock(network=None, has_outdated_detectors=True)
-    runtime.loader.history.blocks = []
-    runtime.engine.recovery.remembered_record.epoch = 0
-    role = ReplicaRole(Mock(), Mock(), runtime, Mock(), Mock())
-    role.get_lease, role._can_start_engine, role.role_changed = lambda: (1, 99.0), bool, Mock()
-    monkeypatch.setattr("splitcast.replica.role.request_maintenance", list)
-    for now in (0.0, 60.0):
-        monkeypatch.setattr("splitcast.replica.role.read_monotonic", lambda now=now: now)
-        role.wait_for_training(Mock(), Mock())
-    assert not runtime.start_training.called
+    runtime = Mock(network=None, has_outdated_detectors=False)
+    runtime.loader.history.blocks, runtime.loader.history.detector_ids = [], ("former",)
+    role, detector_ids = create_successor(monkeypatch, runtime)
+    assert count_engine_starts(monkeypatch, role, 0.0) == 0  # its server has not read the change
+    runtime.has_outdated_detectors = True
+    assert count_engine_starts(monkeypatch, role, 60.0) == 0
+    assert role.is_elected  # so it pulls the sources
+    runtime.has_outdated_detectors, runtime.loader.history.detector_ids = False, detector_ids
+    assert count_engine_starts(monkeypatch, role, 61.0) == 1
+
+
+def test_successor_that_has_loaded_a_change_before_its_predecessor_starts_at_once(monkeypatch):
+    runtime = Mock(network=None, has_outdated_detectors=False)
+    role, detector_ids = create_successor(monkeypatch, runtime)
+    runtime.loader.history.blocks, runtime.loader.history.detector_ids = [], detector_ids
+    role.get_lease = lambda: (0, 0.0)
+    assert count_engine_starts(monkeypatch, role, 0.0) == 0
+    role.get_lease, runtime.loader.history.detector_ids = lambda: (1, 99.0), (*detector_ids, "new")
+    assert count_engine_starts(monkeypatch, role, 1.0) == 1
 
 
 def test_change_of_detectors_makes_no_running_trainer_hand_over():

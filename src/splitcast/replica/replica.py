@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from splitcast.errors import ReplicaUnavailableError, StorageError
 from splitcast.http.request_parser import Request
 from splitcast.ipc.channel import Channel
-from splitcast.ipc.forecast_content import Parts
+from splitcast.ipc.forecast_content import Content, Parts, decode_detector_table
 from splitcast.ipc.publication import Publication, decode_publication, encode_publication
 from splitcast.ipc.reconfiguration import apply_access_settings
 from splitcast.ipc.shared_publication import PublicationReader, ServedForecast
@@ -273,9 +273,12 @@ class Replica(ForecastSource):
     def is_takeover(self) -> bool:
         return self._service.node.is_takeover
 
-    def has_inherited_forecast(self) -> bool:
-        """Return whether this new trainer serves a recent forecast of its predecessor."""
-        return self._service.node.is_takeover and self._service.lease is not None
+    def get_inherited_detectors(self) -> tuple[str, ...] | None:
+        """Return those of its predecessor's recent forecast, if this new trainer serves one."""
+        if not (self._service.node.is_takeover and (lease := self._service.lease)):
+            return None
+        content = Content(decode_publication(lease.publication.forecast).fallback)
+        return decode_detector_table(content.detectors).ids
 
     def find_last_step(self) -> Step | None:
         return self._service.node.log.find_last_step()

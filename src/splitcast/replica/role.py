@@ -3,6 +3,7 @@
 import logging
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
@@ -66,6 +67,8 @@ class ReplicaRole(RoleListener):
         self._loading_fault: LoadingFault | None = None  # as last reported
         self._has_reported_loading = False  # until then, the server has a previous worker's report
         self._start_time = 0, 0.0  # of the engine while the history is loading, with the epoch
+        self._inherited_ids: tuple[str, ...] | None = None  # in that epoch's inherited forecast
+        self._known_ids = deque[tuple[str, ...]]([()], maxlen=2)  # the last loaded ones, in order
         self._encoder = PublicationEncoder()
         self._checkpoint_encoder = CheckpointEncoder()  # `Replica.commit_step` has its decoder
         self._publication_coder = ChangedPartsCoder()
@@ -85,12 +88,18 @@ class ReplicaRole(RoleListener):
     def is_trainer(self) -> bool:
         return 0 < self.epoch == self.get_lease()[0]
 
+    @property
+    def is_elected(self) -> bool:
+        return bool(self.epoch or self.get_lease()[0])
+
     def wait_for_training(
         self, configuration: SiteConfiguration, publish_state: Callable[[], Publication]
     ) -> float | None:
         """Return when the trainer must call again. A follower sleeps, and gets None."""
         self.role_changed.clear()
         self._report_loading()
+        if (detector_ids := self._runtime.loader.history.detector_ids) is not self._known_ids[-1]:
+            self._known_ids.append(detector_ids)
         epoch, expiry = self.get_lease()
         if self.epoch and epoch != self.epoch:
             self._stop_training()
@@ -168,13 +177,19 @@ class ReplicaRole(RoleListener):
         return "loading_detectors" if self._runtime.has_outdated_detectors else None
 
     def _may_start_engine(self, epoch: int, configuration: SiteConfiguration) -> bool:
-        """Until a loaded voter takes over, the predecessor's forecast is better than null ones."""
-        if self._loading_fault:
-            if self._start_time[0] != epoch:
-                is_serving = self._channel.call_method(Replica.has_inherited_forecast)
-                self._start_time = epoch, read_monotonic() + (LOADING_DELAY_S if is_serving else 0)
-            if read_monotonic() < self._start_time[1]:
-                return False
+        """Until a loaded voter takes over, the predecessor's forecast is better than null ones.
+
+        The predecessor may have served a change of detectors, which no forecast may take back.
+        """
+        if self._runtime.has_outdated_detectors:
+            return False
+        if self._start_time[0] != epoch:
+            self._inherited_ids = self._channel.call_method(Replica.get_inherited_detectors)
+            self._start_time = epoch, read_monotonic() + LOADING_DELAY_S
+        # With unknown detectors, this replica's server is still reading the changed files.
+        is_behind = self._loading_fault or self._inherited_ids not in self._known_ids
+        if is_behind and self._inherited_ids and read_monotonic() < self._start_time[1]:
+            return False
         return self._can_start_engine(configuration)
 
     def _can_start_engine(self, configuration: SiteConfiguration) -> bool:

@@ -21,6 +21,10 @@ class StepRole(Protocol):
     @property
     def is_trainer(self) -> bool: ...
 
+    @property
+    def is_elected(self) -> bool:
+        """Unlike `is_trainer`, also true while the engine waits for the history."""
+
     def wait_for_training(
         self, configuration: SiteConfiguration, publish_state: Callable[[], Publication]
     ) -> float | None:

@@ -73,7 +73,7 @@ class Worker(WorkerInterface):
             SourceHost(
                 self._backend.reading_service,
                 lambda: self._backend.configuration,
-                lambda: self._backend.role is None or self._backend.role.epoch > 0,
+                lambda: self._backend.role is None or self._backend.role.is_elected,
                 self._store_pull,
                 lambda: self._publisher.expire_status(),
             )
