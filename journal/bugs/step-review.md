@@ -15,6 +15,8 @@ All runs shared 3 cores, so they say nothing about time limits.
 The replica log's loop compared its snapshot with `get_commit_id`. That id counts a commit as soon as its meta page is written, before any snapshot can see it, so the loop could spin for as long as that commit is stalled. It now compares two snapshots.
 
 ## Left as it is
+This was fixed later, as [FC36](bug-fc36-forecast-of-part-of-a-post.md).
+
 The model reads a history without a lock. A step that runs during a post can therefore send an embedding that has some of the post's readings and not others, and the next step replaces it.
 With pauses and saturated CPUs, this is the likely cause of 2 mismatches in 1,033 recomputed responses, of 0.010 and 0.015 vehicles. Both used the same step of the large site, which ran during its post.
 One matches if that embedding's flow row and speed row come from different versions. The other matches no such combination, and no combination of the blocks' versions, so its cause is not proven.

@@ -4,7 +4,7 @@ import copy
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import pairwise
-from typing import Any
+from typing import Any, TypeVar
 from weakref import WeakMethod
 
 import numpy as np
@@ -31,19 +31,22 @@ from splitcast.schema.readings import ReadingBlock, resolve_aliases
 from splitcast.schema.region_parameters import RegionParameters
 from splitcast.schema.time_grid import DAY_S, TimeGrid
 from splitcast.settings.annotations import Annotation
+from splitcast.system.foreground import leave_foreground
 
 SHIFT_FLAGS = ("implausible", "undecided", "disrupted")
 READING_FLAGS = ("stuck", "closed", *SHIFT_FLAGS)
 WINDOW_SAMPLE_COUNT = 499  # prime, so that the samples cover every time of day
 MIN_SAMPLE_COUNT = 12
 
+_Result = TypeVar("_Result")
 _Rows = tuple[Integers, dict[Quantity, Floats]]  # row numbers, and their values [row, D]
 
 
 class History:
     """The last history_days of readings. Any thread may write or read.
 
-    Readers never wait for screening. Until version changes, they may see a part of a write.
+    Readers never wait for screening. Until version changes, they may see a part of a write, unless
+    they use `read_one_version`.
     A change that may need days to be screened again is applied to a copy, so it delays no writer.
     """
 
@@ -88,13 +91,29 @@ class History:
         return (self,)
 
     @property
+    def complete_timestamp(self) -> int | None:
+        """That of a site that has only this block, as in `SiteHistory`."""
+        return self.latest_timestamp
+
+    @property
     def nearby(self) -> Integers:
         """The result of `find_nearby_detectors` for the current links."""
         return self._readings.screener.nearby
 
     def add_readings(self, block: ReadingBlock) -> None:
         """Merge block. NaN values, unknown detectors and rows before the window are ignored."""
-        self.add_blocks([block])
+        with self._write_lock:
+            self.add_blocks([block])
+
+    def read_one_version(self, read: Callable[[], _Result], timeout_s: float) -> _Result | None:
+        """Call `read` between two writes. Return None if one lasts `timeout_s`; -1 is no limit."""
+        with leave_foreground():  # or the writer would pause for this thread
+            if not self._write_lock.acquire(timeout=timeout_s):
+                return None
+        try:
+            return read()
+        finally:
+            self._write_lock.release()
 
     def try_add_readings(
         self, block: ReadingBlock, timeout_s: float = 0, may_defer: bool = False

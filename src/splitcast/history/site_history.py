@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 
 import numpy as np
 from numpy.typing import NDArray
@@ -41,6 +42,7 @@ class SiteHistory:
         self.parameters, self.detector_ids = parameters, tuple(detector_ids)
         self.grid = TimeGrid(parameters)
         self.annotations: Sequence[Annotation] = ()
+        self._write_start: tuple[int, int | None] | None = None  # see `group_writes`
         aliases, partition = aliases or {}, partition or [self.detector_ids]
         self._columns = {key: column for column, key in enumerate(self.detector_ids)}
         self._columns |= {alias: self._columns[key] for alias, key in aliases.items()}
@@ -68,12 +70,28 @@ class SiteHistory:
     @property
     def version(self) -> int:
         """Unlike that of a block, it also changes with each deferred write."""
-        return sum([block.version + block.deferral_count for block in self.blocks])
+        version = sum([block.version + block.deferral_count for block in self.blocks])
+        return start[0] if (start := self._write_start) else version
 
     @property
     def latest_timestamp(self) -> int | None:
         timestamps = [block.latest_timestamp for block in self.blocks]
         return max([item for item in timestamps if item is not None], default=None)
+
+    @property
+    def complete_timestamp(self) -> int | None:
+        """The `latest_timestamp` without a write that has not reached all of its blocks."""
+        timestamp = self.latest_timestamp
+        return start[1] if (start := self._write_start) else timestamp
+
+    @contextmanager
+    def group_writes(self) -> Iterator[None]:
+        """Keep `version` and `complete_timestamp` while one thread gives each block its part."""
+        self._write_start = self.version, self.latest_timestamp
+        try:
+            yield
+        finally:
+            self._write_start = None
 
     def get_block(self, detector_id: str) -> History:
         """Return the block of an own detector, or of an alias of one."""
@@ -95,8 +113,9 @@ class SiteHistory:
             yield block, ReadingBlock(readings.timestamps, part_ids, values)
 
     def add_readings(self, readings: ReadingBlock) -> None:
-        for block, part in self.split_readings(readings):
-            block.add_readings(part)
+        with self.group_writes():
+            for block, part in self.split_readings(readings):
+                block.add_readings(part)
 
     def set_annotations(self, annotations: Sequence[Annotation]) -> None:
         self.annotations = annotations

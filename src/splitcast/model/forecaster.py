@@ -170,7 +170,6 @@ class Forecaster:
         """Fill the caches of the blocks at `origin`, with the neighbors' last embeddings."""
         for index, block in enumerate(self._network.blocks if origin != live.origin else ()):
             if (inputs := block.live_inputs.get(origin)) and not inputs.results:
-                _ = inputs.typical
                 for cached in self._predictions.values():
                     self._get_block_prediction(index, inputs, cached.received)
 

@@ -4,10 +4,13 @@ One call refreshes a bounded number of blocks, so that a large change cannot sta
 their turn, the other blocks keep the inputs of earlier readings. All have one origin: the previous
 one stays until every block has inputs for the next. Readings whose screening is deferred refresh no
 block. The `ColumnPass` follows them until the block's next refresh, which screens them.
+
+A block's inputs are of one version of its readings. A block that another thread is changing keeps
+its earlier inputs, like one that has not had its turn.
 """
 
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from operator import is_not
 
 import numpy as np
@@ -20,6 +23,9 @@ from splitcast.model.encoder_inputs import ChunkInputs
 from splitcast.model.split_network import SplitNetwork
 from splitcast.schema.arrays import Floats
 from splitcast.schema.quantities import HORIZONS_MIN, Quantity
+
+WRITE_TIMEOUT_S = 0.05  # for the thread that is changing a block; a post usually needs a few ms
+_NO_TIMEOUT = -1
 
 
 @dataclass(frozen=True, eq=False)
@@ -78,18 +84,20 @@ class LiveInputCache:
         self, history: SiteHistory | History, origin: int, block_limit: int | None
     ) -> LiveInputs:
         """Refresh at most block_limit blocks. The result has an earlier origin if they are more."""
-        latest_reading = history.latest_timestamp  # before the blocks, which then have at least it
+        latest_reading = history.complete_timestamp  # before the blocks, which then have it
         if self._entry is None and self._served_origin is not None:
             # A changed block of a new model has no earlier inputs to serve until its turn.
             for index, inputs in enumerate(self._list_inputs(history, self._served_origin)):
                 if inputs is None and history.blocks[index].is_loaded:
-                    self._refresh_block(history, index, self._served_origin)
+                    self._refresh_block(history, index, self._served_origin, _NO_TIMEOUT)
         outdated = self._list_outdated_blocks(history, origin)
         if not self._round or origin != self._served_origin:
             self._round, self._round_reading = set(outdated), latest_reading
         refreshed, remaining = outdated[:block_limit], outdated[block_limit or len(outdated) :]
+        timeout_s = WRITE_TIMEOUT_S if self._served_origin is not None else _NO_TIMEOUT
         for index in refreshed:
-            self._refresh_block(history, index, origin)
+            if self._refresh_block(history, index, origin, timeout_s) is None:
+                remaining.append(index)
         self._round.intersection_update(remaining)
         served = self._list_inputs(history, self._served_origin)
         blocks = self._list_inputs(history, origin)
@@ -119,14 +127,12 @@ class LiveInputCache:
         self._entry = entry
         return entry
 
-    def prepare_origin(
-        self, history: SiteHistory | History, origin: int, block_limit: int
-    ) -> list[tuple[int, BlockInputs]]:
-        """Refresh blocks for an origin that is not served yet. Return their indexes and inputs."""
+    def prepare_origin(self, history: SiteHistory | History, origin: int, block_limit: int) -> bool:
+        """Refresh blocks for an origin that is not served yet. Return whether there were any."""
         outdated = self._list_outdated_blocks(history, origin)
-        blocks = [(x, self._refresh_block(history, x, origin)) for x in outdated[:block_limit]]
+        inputs = [self._refresh_block(history, x, origin, 0) for x in outdated[:block_limit]]
         self._correct_forecasts(self._list_inputs(history, origin), outdated, block_limit)
-        return blocks
+        return any(inputs)
 
     def _correct_forecasts(
         self, blocks: tuple[BlockInputs | None, ...], omitted: list[int], block_limit: int | None
@@ -159,14 +165,20 @@ class LiveInputCache:
         return [index for *_, index in sorted(outdated)]
 
     def _refresh_block(
-        self, history: SiteHistory | History, index: int, origin: int
-    ) -> BlockInputs:
+        self, history: SiteHistory | History, index: int, origin: int, timeout_s: float
+    ) -> BlockInputs | None:
+        """Return None if a write of the block outlasts `timeout_s`."""
+        read_inputs = partial(self._read_inputs, history.blocks[index], index, origin)
+        return history.blocks[index].read_one_version(read_inputs, timeout_s)
+
+    def _read_inputs(self, history: History, index: int, origin: int) -> BlockInputs:
         block = self._network.blocks[index]
         served = {x: y for x, y in block.live_inputs.items() if x == self._served_origin}
-        if screened := history.blocks[index].screen_deferred_readings():
+        if screened := history.screen_deferred_readings():
             for inputs in served.values():
                 self._column_pass.keep_inputs(inputs, screened)
-        inputs = block.read_live_inputs(history.blocks[index], origin)
+        inputs = block.read_live_inputs(history, origin)
+        _ = inputs.typical, inputs.unexplained_quantities  # they are cached, with the flags
         block.live_inputs = served | {origin: inputs}
         return inputs
 

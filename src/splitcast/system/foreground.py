@@ -31,7 +31,7 @@ class _Wait:
         _wait_starts[threading.get_ident()] = time.monotonic()
 
     def __exit__(self, *_: object) -> None:
-        del _wait_starts[threading.get_ident()]
+        _wait_starts.pop(threading.get_ident(), None)  # a commit's wait can contain another one
 
 
 # Classes, because a step would spend 20 us on each context manager that is made from a generator.

@@ -158,10 +158,11 @@ class HistoryLoader:
                 for item in items
             )
             is_scattered = len(parts) >= MIN_SCATTERED_BLOCK_COUNT
-            added = [
-                block.try_add_readings(merge_blocks(items), RECENT_TIMEOUT_S, is_scattered)
-                for block, items in parts.items()
-            ]
+            with self.history.group_writes():
+                added = [
+                    block.try_add_readings(merge_blocks(items), RECENT_TIMEOUT_S, is_scattered)
+                    for block, items in parts.items()
+                ]
             if all(added):
                 for version in versions:
                     self._applied_version = version
