@@ -7,7 +7,7 @@ All figures have seed 0 and the weights that were pretrained on fixed groups. La
 - **A clock over a day behind lowered the limit for good.** The rule was meant for a limit that a clock in the future had set. The two cases look alike, so the limit is now suspended, and applies again once the clock reaches it.
 - **A clock that was behind at a lost or upgraded site's start set the limit too early.** The limit now also covers the checkpoint's time, and the last time at which a neighbor saw the site.
 
-Both let past times get a second pool. Live embeddings during a suspension still can, which docs/privacy.md says. Withholding them would silence a site for as long as its clock was once ahead.
+Both let past times get a second pool. Live embeddings during a suspension still could, so the suspension was later deleted ([PV3](bug-pv3-slow-clock-gives-second-pool.md)).
 
 On real processes, an upgrade from 0.6.0, a kill, a restore and a lost checkpoint store left no pool for an earlier time, and no time with two labels.
 

@@ -34,7 +34,6 @@ def driver(monkeypatch, read_origins):
     return driver
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RP56: a successor inherits it")
 def test_forecast_that_is_saved_with_the_first_step_has_every_block(driver):
     new_driver = EngineDriver()
     while not new_driver.begin_step():

@@ -9,6 +9,7 @@ from splitcast.engine.engine import Engine
 from splitcast.model.config import ModelConfig
 from splitcast.model.split_network import arrange_slots
 from splitcast.protocol.messages import PeerRecord
+from splitcast.schema.instant import Instant
 from tests.support.engine import FIRST, INCARNATION, START_WALL, EngineDriver
 
 
@@ -90,5 +91,49 @@ def test_clock_that_is_behind_at_the_start_does_not_shorten_the_withheld_past(ca
     while not driver.engine.recovery.has_saved_step:
         driver.run_steps()
     ledger, next_origin = driver.engine.model._network.ledger, last_sent_time + 900
-    assert ledger.is_withheld(last_sent_time, next_origin)
-    assert not ledger.is_withheld(next_origin, next_origin)
+    assert ledger.is_withheld(last_sent_time)
+    assert not ledger.is_withheld(next_origin)
+
+
+@pytest.mark.parametrize("clock_lag_s", [7200, 3 * 86400, 365 * 86400])
+def test_clock_that_goes_back_gives_no_withheld_time_a_live_pool(clock_lag_s):
+    saved_state = create_state_without_pools("upgraded")
+    checkpoint = saved_state.checkpoint
+    times = {
+        "wall_time": START_WALL + clock_lag_s,
+        "region_time": checkpoint.region_time + 1.001 * clock_lag_s,
+    }
+    driver = start_site(SavedState(Provenance.SAVED, replace(checkpoint, **times)), False)
+    restarted = start_site(SavedState(Provenance.SAVED, driver.engine.checkpoint), False)
+    assert count_next_live_slots(driver) == count_next_live_slots(restarted) == 0
+
+
+@pytest.mark.parametrize("wrong_time", ["clock", "checkpoint", "record"])
+def test_time_that_is_a_year_ahead_at_a_loss_withholds_only_the_past(wrong_time):
+    saved_state, lead_s = create_state_without_pools("restored"), 365 * 86400
+    if wrong_time == "checkpoint":
+        checkpoint = replace(saved_state.checkpoint, wall_time=START_WALL + lead_s)
+        saved_state = SavedState(Provenance.RESTORED, checkpoint)
+    driver = EngineDriver(saved_state=saved_state)
+    region_time, neighbor_wall = saved_state.checkpoint.region_time, driver.now.wall
+    if wrong_time == "clock":
+        driver.now = Instant(driver.now.monotonic, driver.now.wall + lead_s)
+    elif wrong_time == "record":
+        record = PeerRecord(0, INCARNATION + 1, 1, START_WALL + lead_s)
+        driver.engine.recovery.compare_record(record, INCARNATION)
+    driver.deliver_frame(FIRST, wall=neighbor_wall, region_time=region_time)
+    while not driver.engine.recovery.has_saved_step:
+        driver.run_steps()
+    ledger = driver.engine.model._network.ledger
+    assert ledger.is_withheld(START_WALL)
+    assert not ledger.is_withheld(START_WALL + 60)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PV4: no other clock contradicts it")
+def test_unanswered_upgrade_with_a_clock_that_is_ahead_withholds_only_the_past():
+    driver = EngineDriver(saved_state=create_state_without_pools("upgraded"))
+    driver.now = Instant(driver.now.monotonic, driver.now.wall + 365 * 86400)
+    while not driver.engine.recovery.has_saved_step:
+        driver.run_steps()
+    corrected = start_site(SavedState(Provenance.SAVED, driver.engine.checkpoint))
+    assert count_next_live_slots(corrected) > 0

@@ -56,7 +56,7 @@ def test_state_does_not_grow_while_the_pools_stay_or_after_the_window_is_full():
             record_live(ledger, [get_label(hour)] * 3, NOON + hour * HOUR_S)
             sizes.append(sum(array.nbytes for array in ledger.state.values()))
         assert len(set(sizes[first_day * 24 :: 24])) == 1
-        assert ledger.is_withheld(NOON, NOON)  # its record has expired
+        assert ledger.is_withheld(NOON)  # its record has expired
 
 
 def test_restored_ledger_drops_the_end_of_its_newest_span():
@@ -65,30 +65,21 @@ def test_restored_ledger_drops_the_end_of_its_newest_span():
         record_live(ledger, [7, 7, 7], origin)
     ledger.withhold_unrecorded(NOON + DAY_S)
     assert [get_labels(ledger, origin) for origin in (NOON - 1, NOON + 60)] == [[7] * 3, [0] * 3]
-    assert ledger.is_withheld(NOON + DAY_S, NOON + DAY_S)
+    assert ledger.is_withheld(NOON + DAY_S)
 
 
-def test_clock_that_was_a_year_ahead_at_a_loss_withholds_only_the_past():
-    ledger = create_ledger(["abc"])
-    ledger.withhold_unrecorded(NOON + 365 * DAY_S)
-    assert ledger.is_withheld(NOON, NOON)
-    assert not ledger.is_withheld(NOON + 60, NOON + 60)
-
-
-def test_withheld_times_stay_so_after_the_clock_was_a_year_behind():
-    ledger = create_ledger(["abc"])
-    ledger.withhold_unrecorded(NOON)
-    wrong_origin = NOON - 365 * DAY_S
-    assert ledger.is_withheld(wrong_origin, wrong_origin)
-    for item in (create_ledger(["abc"], ledger.state), ledger):
-        assert item.is_withheld(NOON - DAY_S, NOON + 60)
-        assert not item.is_withheld(NOON + 60, NOON + 60)
-
-
-def test_suspended_limit_applies_again_although_a_later_one_is_ahead_of_the_clock():
+def test_withheld_times_stay_so_after_a_restart_and_after_an_earlier_limit():
     ledger, wrong_origin = create_ledger(["abc"]), NOON - 365 * DAY_S
-    for last_origin in (NOON, NOON + 365 * DAY_S):
+    for last_origin in (NOON, wrong_origin):
         ledger.withhold_unrecorded(last_origin)
-        assert ledger.is_withheld(wrong_origin, wrong_origin)
-    assert ledger.is_withheld(NOON - DAY_S, NOON + 60)
-    assert not ledger.is_withheld(NOON + 60, NOON + 60)
+    for item in (create_ledger(["abc"], ledger.state), ledger):
+        assert all(map(item.is_withheld, (wrong_origin, wrong_origin + 60, NOON - DAY_S, NOON)))
+        assert not item.is_withheld(NOON + 60)
+
+
+def test_clock_that_jumps_a_year_ahead_erases_no_record():
+    ledger = create_ledger(["abc"])
+    for origin in (NOON - DAY_S, NOON, NOON + 365 * DAY_S):
+        record_live(ledger, [7, 7, 7], origin)
+    assert [get_labels(ledger, origin) for origin in (NOON - DAY_S, NOON)] == [[7] * 3] * 2
+    assert not ledger.is_withheld(NOON + HOUR_S)

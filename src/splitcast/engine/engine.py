@@ -169,6 +169,7 @@ class Engine:
         self._pending: tuple[Checkpoint, PreparedForecast, float | None] | None = None
         self._confirmed: PreparedForecast | None = None  # saved, but not published yet
         self._live_encoding: LiveEncoding | None = None
+        self._lacks_first_blocks = False  # the first step waits for `_forecast_first_blocks`
         self._packed_pools: object = None  # the `get_pool_state` of the newest checkpoint
 
     def reconfigure(
@@ -218,7 +219,9 @@ class Engine:
         """
         if not self._has_idle_work() or now.monotonic >= self._get_due_time():
             return False
-        if self.publisher.origin_slice_count:
+        if self._lacks_first_blocks:
+            self._forecast_first_blocks(now)
+        elif self.publisher.origin_slice_count:
             self.publisher.prepare_next_origin()
         elif self.model.has_waiting_batches:
             self.model.prepare_batches(self.checkpoint.step, PREPARED_BLOCK_COUNT)
@@ -250,7 +253,7 @@ class Engine:
             return []  # the driver publishes that, and calls again at once
         slot_count, has_waited_for_disk = step - self._last_slot, self._has_waited_for_disk
         self._last_slot, self._has_waited_for_disk = step, False
-        if not recovery.permits_step(step):
+        if not recovery.permits_step(step) or not self._forecast_first_blocks(now):
             exchange.select_frames(step, now, window, None)
             return []
 
@@ -323,7 +326,7 @@ class Engine:
 
     def _has_idle_work(self) -> bool:
         has_slice = self.publisher.origin_slice_count > 0 or self.publisher.has_screening_slice
-        return has_slice or self.model.has_waiting_batches
+        return has_slice or self._lacks_first_blocks or self.model.has_waiting_batches
 
     def _get_due_time(self) -> float:
         """Return the monotonic time of the next step, renewal or poll of the recovery."""
@@ -382,8 +385,7 @@ class Engine:
         """Steps that the disk lacks, and those of releases before 0.7.0, sent unknown pools."""
         has_ledger = POOL_STATE_NAME in self.checkpoint.model_state
         if self._was_lost_or_restored or self.recovery.lost_span or not has_ledger:
-            # The clock may be behind the one with which those steps were sent.
-            wall = max(now.wall, self.checkpoint.wall_time, self.recovery.last_seen_time)
+            wall = self.recovery.estimate_last_sending_time(now)
             self.model.withhold_unrecorded_pools(self.publisher.get_origin(wall))
 
     def _resume_saved_step(self, now: Instant) -> None:
@@ -405,6 +407,22 @@ class Engine:
         step = self.checkpoint.step
         messages, forecaster = self._admit_live_messages(step, now), self.model.create_forecaster()
         self._confirmed = self.publisher.prepare_publication(step, forecaster, messages, now)
+
+    def _forecast_first_blocks(self, now: Instant) -> bool:
+        """Forecast a few more blocks, and return whether a step's forecast would have all of them.
+
+        A step is saved with its forecast, which a replica's successor serves. So the first step of
+        a site with many blocks waits for this work, whose results stay in the model's caches.
+        """
+        if self.recovery.has_saved_step or not self.publisher.has_several_slices:
+            self._lacks_first_blocks = False
+            return True
+        step, forecaster = self._last_slot, self.model.create_forecaster()
+        messages = self._admit_live_messages(step, now)
+        publication = self.publisher.prepare_publication(step, forecaster, messages, now)
+        self.publisher.get_fallback_forecast(publication)
+        self._lacks_first_blocks = publication.inputs.encoding.lacks_loaded_block
+        return not self._lacks_first_blocks
 
     def _prepare_publication(self, step: int, now: Instant) -> PreparedForecast:
         live_messages = self._admit_live_messages(step, now)

@@ -100,6 +100,7 @@ class ForecastPublisher:
         lag_s = math.ceil(age_s / interval_s) * interval_s
         self._max_origin_lag_s = max(min(lag_s, MAX_ORIGIN_LAG_S), interval_s)
         slice_count = (len(history.blocks) - 1) // MAX_REFRESHED_BLOCK_COUNT
+        self.has_several_slices = slice_count > 0  # one publication cannot refresh all blocks
         lead_steps = slice_count and ORIGIN_LEAD_FACTOR * slice_count + 1  # each follows its step
         lead_s = min(lead_steps * clock.step_period_s, interval_s / 2)
         self._origin_lead_s = 0 if self._parameters.replay else lead_s

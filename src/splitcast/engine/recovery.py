@@ -13,14 +13,16 @@ from typing import NamedTuple
 
 from splitcast.engine.checkpoint import Checkpoint, Provenance
 from splitcast.engine.neighbor import Neighbor
-from splitcast.protocol.clock import RegionClock, extrapolate_region_time
+from splitcast.protocol.clock import DRIFT_MARGIN, RegionClock, extrapolate_region_time
 from splitcast.protocol.messages import PeerRecord
 from splitcast.schema.instant import Instant
+from splitcast.schema.time_grid import DAY_S
 
 LISTEN_DURATION_S = 2.0
 POLL_INTERVAL_S = 0.1  # at which a listening site reads its neighbors' answers
 RESUMED_LISTEN_DURATION_S = 0.45  # for the handshakes that a pause has held up
 MAX_ANSWER_DELAY_S = 10.0  # a wall clock that is further ahead of a frame may be wrong
+MAX_REGION_LAG_S = 7 * DAY_S  # behind the true time, as after a suspension of all sites
 
 
 class LostSpan(NamedTuple):
@@ -126,6 +128,18 @@ class Recovery:
 
     def get_nominal_time(self, now: Instant) -> float:
         return extrapolate_region_time(0.0, self._select_wall_time(now) - self._created_at)
+
+    def estimate_last_sending_time(self, now: Instant) -> float:
+        """Return a wall time after which no earlier run sent a step. Call it after `try_complete`.
+
+        The local clock may be behind, or may have been ahead. The region clock never goes backward,
+        so a time that is far ahead of it, and of all neighbors, has not been reached.
+        """
+        own_time = max(now.wall, self._saved_wall_time, self.last_seen_time)
+        elapsed_s = self._clock.get_time(now.monotonic) / (1 + DRIFT_MARGIN)
+        walls = (now.wall + item.wall_clock_skew_s for item in self._neighbors if item.frame)
+        present_time = max([self._created_at + elapsed_s, *walls])
+        return own_time if own_time <= present_time + MAX_REGION_LAG_S else present_time
 
     def describe_wait(self) -> tuple[str, str]:
         """Return why the site does not serve yet, and the remedy."""

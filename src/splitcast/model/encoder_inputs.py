@@ -80,7 +80,7 @@ class ChunkGatherer:
         labels = self._ledger.get_labels(self._index, quantity_index, origins)
         free_counts = (is_working & (labels <= 0)).sum(axis=1).tolist()
         for row, origin in enumerate(origins.tolist()):
-            if self._ledger.is_withheld(origin, live_origin):
+            if self._ledger.is_withheld(origin):
                 continue
             if free_counts[row] >= self._group_size:
                 is_free = labels[row] <= 0  # an earlier row may have recorded this span

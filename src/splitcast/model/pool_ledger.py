@@ -52,6 +52,13 @@ class _Timeline:
     def get_last_change(self) -> int:
         return int((self._keys & _MAX_TIME).max(initial=0))
 
+    def list_labeled_days(self) -> list[int]:
+        """Return the days since 1970 on which any column is in a pool, in ascending order."""
+        times, indexes = self._keys & _MAX_TIME, np.flatnonzero(self._labels > BLOCKED_LABEL)
+        first_days, last_days = times[indexes] // DAY_S, (times[indexes + 1] - 1) // DAY_S
+        spans = set(zip(first_days.tolist(), last_days.tolist(), strict=True))
+        return sorted({day for first, last in spans for day in range(first, last + 1)})
+
     def set_labels(self, column_keys: Integers, start: int, stop: int, labels: Integers) -> None:
         times = self._keys & _MAX_TIME
         is_other = np.ones(len(self.hashes), np.bool_)
@@ -86,14 +93,13 @@ class PoolLedger:
     """
 
     state: dict[str, Integers]  # replaced by every change
-    _withheld_until: int  # the last origin that may have been sent without a record
-    _suspended_limits: list[int]  # earlier values of `_withheld_until` that are ahead of the clock
+    _withheld_until: int  # the last origin that may have been sent without a record; never lowered
 
     def __init__(
         self, chunks: Sequence[Sequence[str]], quantities: Sequence[Quantity], history_days: int
     ) -> None:
         """`chunks` has the detector ids of each chunk's columns."""
-        self._quantity_count, self._retention_s = len(quantities), (history_days + 1) * DAY_S
+        self._quantity_count, self._retention_days = len(quantities), history_days + 1
         self._hashes = [
             [hash_name(f"{quantity}:{name}") for quantity in quantities for name in names]
             for names in chunks
@@ -115,8 +121,7 @@ class PoolLedger:
         stop = self._former.get_last_change()
         default = np.array([[0, stop], [BLOCKED_LABEL, 0]]) if stop else _NO_ENTRIES
         self._timelines = [_build_timeline(hashes, columns, default) for hashes in self._hashes]
-        limits = state[POOL_STATE_NAME].tolist() if POOL_STATE_NAME in state else [0]
-        self._withheld_until, *self._suspended_limits = limits
+        self._withheld_until = int(state[POOL_STATE_NAME].max()) if POOL_STATE_NAME in state else 0
         self._replace_state()
 
     def withhold_unrecorded(self, last_origin: int) -> None:
@@ -137,18 +142,8 @@ class PoolLedger:
         column_keys = self._get_column_keys(chunk_index, quantity_index)
         return self._timelines[chunk_index].get_labels(column_keys, origins[:, None])
 
-    def is_withheld(self, origin: int, live_origin: int) -> bool:
+    def is_withheld(self, origin: int) -> bool:
         """Return whether no pool may be recorded for `origin`."""
-        if 0 < live_origin < self._withheld_until - DAY_S:
-            # The clock was ahead when the limit was set, or is behind now. So the limit does not
-            # stop the live embeddings, but applies again once the clock has reached it.
-            self._suspended_limits.append(self._withheld_until)
-            self._suspended_limits.sort(reverse=True)  # the clock reaches the last one first
-            self._withheld_until = live_origin
-            self._replace_state()
-        while self._suspended_limits and self._suspended_limits[-1] <= live_origin:
-            self._withheld_until = max(self._withheld_until, self._suspended_limits.pop())
-            self._replace_state()
         return origin <= self._withheld_until
 
     def record_labels(
@@ -170,7 +165,9 @@ class PoolLedger:
         first, last = timeline.find_constant_span(column_keys, origin)
         start, stop = max(start, first, self._withheld_until + 1), min(stop, last)
         timeline.set_labels(column_keys, start, stop, labels[is_labeled])
-        expiry = (live_origin - self._retention_s) // DAY_S * DAY_S
+        # Only days with pools count, so that a clock that jumps ahead erases no record.
+        days = [day for day in timeline.list_labeled_days() if day < live_origin // DAY_S]
+        expiry = days[-self._retention_days] * DAY_S if len(days) >= self._retention_days else 0
         for item in (timeline, self._former):
             if expiry > 0 and item.clear_labels(0, expiry):
                 self._withheld_until = max(self._withheld_until, expiry)
@@ -187,8 +184,7 @@ class PoolLedger:
         }
         if len(self._former.hashes):
             state[f"{POOL_STATE_NAME}.former"] = self._former.state
-        limits = np.array([self._withheld_until, *self._suspended_limits])
-        self.state = state | {POOL_STATE_NAME: freeze_array(limits)}
+        self.state = state | {POOL_STATE_NAME: freeze_array(np.array([self._withheld_until]))}
 
 
 def hash_name(name: str) -> int:

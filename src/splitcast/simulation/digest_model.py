@@ -35,6 +35,7 @@ class _Encoding:
     origin: int = 0
     latest_reading: int | None = None
     is_complete: bool = True
+    lacks_loaded_block: bool = False
     typical: None = None
 
 
