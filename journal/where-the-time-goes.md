@@ -18,7 +18,7 @@ That one, on a Xeon VM, had a p99 of 2.1 s, 2.7% errors and 13% of the neighbors
 | | Measured | Limit | How the limit is counted |
 |---|---|---|---|
 | Cores for the load | 14.2 | About 8.6 | 100,000 requests/s at nginx's 70 µs for a fixed body ([measured on a Xeon](national-serving.md)) are 7.0. The compiled arithmetic of 800 updates/s at 0.87 ms is 0.7, and of the large sites about 0.9. |
-| First start, until the hub has every block | 129 s | About 55 s | The start used about 2,400 core-seconds. Without the 600 of the kernel, 32 cores need 56 s for the same Python code. |
+| First start, until the hub has every block | 129 s | 72 s | The start used 3,070 core-seconds, the running sites included. Without the 760 of the kernel, 32 cores need 72 s for the same Python code. |
 
 | Phase of a first start, s | Half of the sites | 90% | The last | Why it was last |
 |---|---|---|---|---|
@@ -33,10 +33,10 @@ That one, on a Xeon VM, had a p99 of 2.1 s, 2.7% errors and 13% of the neighbors
 
 | Mean cores or threads | The start, to 90% (32 cores) | The feed alone (16 cores) | The load (16 cores) |
 |---|---|---|---|
-| Computing: user code | 24 | 4.9 | 9.8 |
-| Sending and receiving: the kernel and its network stack | 7, mostly page faults and process starts | 1.4 | 4.3 |
+| Computing: user code | 21.7 | 4.9 | 9.8 |
+| The kernel, which under load mostly sends and receives | 8.5 | 1.4 | 4.3 |
 | Idle with a disk request pending | 0 | 0.4 | 0.1 |
-| Idle | 0 | 9.2 | 1.9 |
+| Idle | 1.2 | 9.2 | 1.9 |
 | Servers: running; waiting for a core | 3.7; 6.6 | 0.4; 0.0 | 9.8; 10.5 |
 | 399 workers: running; waiting for a core | 18; 282 | 5.2; 0.2 | 3.4; 19 |
 | The hub's worker: running; waiting for a core | 0.2; 0.3 | 1.27; 0.06 | 0.83; 0.57 |
