@@ -45,6 +45,8 @@ A function keeps at most 1,024 programs, but `shared_functions` never drops a fu
 Each new shape therefore keeps about 300 KB until the worker restarts, after which [the cache](burst-review.md#traces-at-a-start) drops it. It also adds 3 ms to every export of the programs.
 That was measured on blocks of 40 to 45 detectors. It would matter only at a large site whose blocks go through hundreds of shapes, which was not run.
 
+It now keeps the 512 most recently requested functions with parameters, which are about 128 shapes. A block that uses a dropped one keeps it, but its programs are traced again at the next start.
+
 ## Programs of a release that changed during a start
 A second reader reproduced it: if files are installed between a starting site's imports and `pin_release`, the traces of the old code were saved under the new files' key, and gave wrong values after every restart.
 `pin_release` now lists the files that have changed since the import, and such a process uses a random key.

@@ -53,3 +53,20 @@ def test_programs_that_a_process_never_requests_are_not_passed_on(monkeypatch):
         reset_functions(monkeypatch)
         import_programs(content)
         assert count_programs() == len(seeds)
+
+
+def scale_values(factor, values):
+    return [values * np.float32(factor)]
+
+
+def test_only_the_most_recently_requested_functions_keep_their_programs(monkeypatch):
+    reset_functions(monkeypatch)
+    monkeypatch.setattr("splitcast.compiler.shared_functions.MAX_FUNCTION_COUNT", 3, raising=False)
+    values, first = np.ones(4, np.float32), compile_function(scale_values, 1)
+    frequent, plain = compile_function(scale_values, 0), compile_function(compute_outputs)
+    for factor in range(2, 12):
+        compile_function(scale_values, factor).run(values)
+        assert compile_function(scale_values, 0) is frequent
+    assert count_programs() == 2
+    assert compile_function(compute_outputs) is plain
+    assert first.run(values)[0].tolist() == [1] * 4

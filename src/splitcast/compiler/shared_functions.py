@@ -2,6 +2,7 @@
 
 import io
 import pickle
+import threading
 import zlib
 from collections.abc import Callable, Hashable, Sequence
 from functools import partial
@@ -12,10 +13,14 @@ import numpy as np
 from splitcast.compiler.executor import CompiledFunction, Program
 from splitcast.compiler.trace import Array
 
+# With parameters. Each shape of a block has 4, which take about 300 KB together.
+MAX_FUNCTION_COUNT = 512
+
 _Function = Callable[..., Sequence[Array]]
 _Key = tuple[_Function, tuple[Hashable, ...]]
 
-_functions: dict[_Key, CompiledFunction] = {}
+_lock = threading.Lock()
+_functions: dict[_Key, CompiledFunction] = {}  # in the order of their last requests
 # Imported for functions that nobody has requested yet. They may be of former blocks, so they are
 # not exported again.
 _unrequested_programs: dict[_Key, dict[object, Program]] = {}
@@ -30,12 +35,19 @@ class _Pickler(pickle.Pickler):
 def compile_function(function: _Function, *parameters: Hashable) -> CompiledFunction:
     """Return the process's only instance for a module-level `function` and its first arguments.
 
-    Those must be immutable, picklable and compared by value.
+    Those must be immutable, picklable and compared by value. Beyond MAX_FUNCTION_COUNT, the one
+    that was requested longest ago is no longer shared or exported, and ends with its last user.
     """
-    if (key := (function, parameters)) not in _functions:
-        _functions.setdefault(key, CompiledFunction(partial(function, *parameters)))
+    key = function, parameters
+    with _lock:
+        if (compiled := _functions.pop(key, None)) is not None:
+            _functions[key] = compiled
+            return compiled
+        _functions[key] = compiled = CompiledFunction(partial(function, *parameters))
         _add_imported_programs(key)
-    return _functions[key]
+        for old_key in [item for item in _functions if item[1]][:-MAX_FUNCTION_COUNT]:
+            del _functions[old_key]
+        return compiled
 
 
 def count_programs() -> int:
