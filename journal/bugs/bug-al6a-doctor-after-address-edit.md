@@ -1,6 +1,6 @@
 # AL6a: after an edit of the API's address, `site doctor` asked whether the site runs
 
-State: partly fixed
+State: fixed
 
 Found by the independent tester `alerts`, a model, also with `read_tokens = []`. 0.5.0 has it too.
 
@@ -8,7 +8,7 @@ Found by the independent tester `alerts`, a model, also with `read_tokens = []`.
 
 **Fix.** Without a read token, it uses an operator token. If the directory is locked by a running site that does not answer, it says so and names the restart.
 
-**Still open.** Until that restart it lists none of the running site's problems, since no file has the previous address. So the tester's script still fails.
-Recording the address was not tried.
+At first it then listed none of the running site's problems, since no file had the previous address. A start now records its URL in `state/api-url`, which the command tries if the edited address does not answer.
+It is only the second choice, since a full disk or an earlier release leaves that file outdated.
 
-**Test.** `test_doctor_explains_an_address_that_was_edited_while_the_site_runs`, whose first assertion failed before the fix. Its second case is expected to fail.
+**Test.** `test_doctor_explains_an_address_that_was_edited_while_the_site_runs`, whose two cases failed before the respective fix.

@@ -63,15 +63,7 @@ def test_doctor_names_the_invalid_files_of_a_stopped_site(tmp_path):
     assert [name for name in (*names, "absent.npz") if name not in output] == []
 
 
-UNKNOWN_ADDRESS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="AL6a: the running site's address is unknown"
-)
-
-
-@pytest.mark.parametrize(
-    "expected_text",
-    ["needs a restart for an edit", pytest.param("configuration_rejected", marks=UNKNOWN_ADDRESS)],
-)
+@pytest.mark.parametrize("expected_text", ["needs a restart for an edit", "configuration_rejected"])
 def test_doctor_explains_an_address_that_was_edited_while_the_site_runs(tmp_path, expected_text):
     site = build_inventory(create_two_site_region(tmp_path))[0]
     with start_command("site", "run", site.directory):

@@ -212,6 +212,16 @@ def test_pool_is_withheld_until_its_late_member_reports():
     assert get_sent_sets(region, NOON + 300) == [{0, 1, 2, 3}]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PV5: all of them form one pool")
+def test_gap_of_one_detector_leaves_other_low_count_detectors_in_a_pool():
+    """The detectors of a site without flows count as low-count ones."""
+    region = create_region(generate_flows(48, mean=3))
+    if len(set().union(*get_sent_sets(region, NOON))) < 48:
+        pytest.fail("a complete row is not sent")
+    add_flows(region.histories["a"], NOON + 300, [[np.nan, *[2, 3] * 23, 4]])
+    assert any(get_sent_sets(region, NOON + 300))
+
+
 def test_dead_member_leaves_its_pool_and_a_backfill_does_not_return_it():
     flows = generate_flows(4, 8)[: 7 * 288 + 24]
     region, origins = create_region(flows[:-24]), range(NOON, NOON + 7500, 300)

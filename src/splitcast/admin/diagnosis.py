@@ -35,7 +35,9 @@ from splitcast.settings.replica_settings import (
     read_replica_settings,
 )
 from splitcast.settings.routes import read_routes
+from splitcast.settings.served_url import read_served_url
 from splitcast.settings.site_configuration import (
+    API_CERTIFICATE_FILE,
     API_KEY_FILE,
     IDENTITY_FILE,
     SETTINGS_FILE,
@@ -75,16 +77,20 @@ def diagnose_site(configuration: SiteConfiguration) -> list[Finding]:
         status = _fetch_status(configuration)
         findings += _check_status(status, url)
     except (OSError, msgspec.MsgspecError) as error:
-        status = None
+        status, served_url = None, read_served_url(configuration) or url
         remedy = "is `splitcast site run` running?"
         if is_site_running(configuration.directory):
             remedy = (
                 "the site is running, but is still starting, is paused, or needs a restart for an "
                 "edit of api_host, api_port or https"
             )
+            with suppress(OSError, msgspec.MsgspecError):
+                status = _request_status(configuration, served_url) if served_url != url else None
         detail = f"{url}: {error}; {remedy}"
         findings.append(Finding("site", False, "unreachable", detail))
-        findings += _check_edited_files(configuration)
+        findings += (
+            _check_status(status, served_url) if status else _check_edited_files(configuration)
+        )
     findings += _check_stores(configuration, is_running=status is not None)
     findings += _check_archive(configuration)
     neighbor_ids = configuration.manifest.sites[configuration.site_id].neighbors
@@ -241,7 +247,7 @@ def _format_problem(problem: Problem) -> str:
 def _fetch_status(configuration: SiteConfiguration) -> SiteStatus:
     """A replica without a lease accepts no token, but answers the key in its directory."""
     try:
-        return _request_status(configuration)
+        return _request_status(configuration, get_api_url(configuration.settings))
     except OSError:
         directory = configuration.directory
         if (replica := read_replica_settings(directory)) and is_site_running(directory):
@@ -252,13 +258,12 @@ def _fetch_status(configuration: SiteConfiguration) -> SiteStatus:
         raise
 
 
-def _request_status(configuration: SiteConfiguration) -> SiteStatus:
+def _request_status(configuration: SiteConfiguration, url: str) -> SiteStatus:
     context = None
-    if tls_files := configuration.api_tls_files:
-        context = ssl.create_default_context(cafile=tls_files[0])
+    if url.startswith("https:"):
+        context = ssl.create_default_context(cafile=configuration.directory / API_CERTIFICATE_FILE)
         context.check_hostname = False  # the site's own certificate is pinned
         context.verify_flags = ssl.VERIFY_X509_PARTIAL_CHAIN
-    url = get_api_url(configuration.settings)
     settings = configuration.settings
     token = next(iter(settings.read_tokens or settings.operator_tokens), "")
     content = send_request(url, "/v1/status", token, context, PROBE_TIMEOUT_S)

@@ -23,6 +23,7 @@ from splitcast.server.server_pool import ServerPool
 from splitcast.server.site_server import SiteServer
 from splitcast.server.worker_supervisor import WorkerSupervisor
 from splitcast.settings.replica_settings import read_replica_settings
+from splitcast.settings.served_url import record_served_url
 from splitcast.settings.site_configuration import get_configuration_version, load_site_configuration
 from splitcast.site.extra_server_main import run_extra_server_process
 from splitcast.site.membership import MembershipService
@@ -133,6 +134,7 @@ async def _run_api(site: SiteServer, pool: ServerPool, membership: MembershipSer
         await site.reload_configuration()
         await site.wait_for_deferred_reads()
         pool.start_servers()
+        await asyncio.to_thread(record_served_url, site.configuration)
         logger.info("site started", extra={"site_id": site.configuration.site_id})
         while True:
             membership.notice_configuration()
