@@ -82,3 +82,19 @@ def test_later_smaller_count_completes_no_earlier_reading():
         for lane in range(2)
     ]
     assert get_values(parse_document(rows, lane="lane", lane_count="count")) == {}
+
+
+@pytest.mark.parametrize(
+    ("flow", "speed", "expected_speed"), [(12, "98,5", None), (12, "", 88), (0, "none at all", 88)]
+)
+def test_unreadable_speed_of_a_lane_with_vehicles_leaves_the_speed_missing(
+    flow, speed, expected_speed
+):
+    rows = [
+        {"id": "a", "t": TIME, "lane": 1, "n": flow, "v": speed},
+        {"id": "a", "t": TIME, "lane": 2, "n": 7, "v": 88},
+    ]
+    parsed = parse_document(rows, lane="lane", lane_count=2, speed={"value": "v", "unit": "km/h"})
+    values = get_values(parsed)
+    assert values[START, "a", "flow"] == flow + 7
+    assert values.get((START, "a", "speed")) == expected_speed

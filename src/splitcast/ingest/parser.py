@@ -183,6 +183,8 @@ class ReadingsParser:
             samples["period_s"] = np.where(samples["period_s"], samples["period_s"], period_s)
             samples = validation.align_samples(samples, sample_set, interval_s)
             unchecked_keys = get_keys(samples if lanes else samples[:0])
+            if lanes:
+                lanes.record_unreadable_speeds(samples)
             samples = validation.clean_values(samples, sample_set, target)
             result.accepted_count += len(samples)
             interval_count += int(np.maximum(samples["period_s"] // interval_s, 1).sum())

@@ -37,6 +37,7 @@ class Lanes:
         self._lane_count = lane_count
         self._stated_counts: dict[int, int] = {}  # by detector
         self._series: dict[tuple[int, str], int] = {}
+        self._unreadable_speed_keys = np.zeros(0, np.int64)
 
     def __len__(self) -> int:
         return len(self._series)
@@ -69,6 +70,14 @@ class Lanes:
         samples["detector"] = self.list_detectors()[samples["detector"]]
         return samples
 
+    def record_unreadable_speeds(self, samples: Samples) -> None:
+        """Make the next `sum_lanes` omit the speed of a reading if that of a lane is no number.
+
+        The other lanes would give a wrong mean, as when only those without a decimal mark count.
+        """
+        is_unreadable = np.isinf(samples["speed"]) & (samples["flow"] != 0)
+        self._unreadable_speed_keys = get_keys(self.restore_detectors(samples[is_unreadable]))
+
     def sum_lanes(
         self, samples: Samples, unchecked_keys: NDArray[np.int64], findings: Findings
     ) -> tuple[Samples, int]:
@@ -98,6 +107,7 @@ class Lanes:
         totals = np.add.reduceat(np.where(weights == 0, 0, weights * speeds), starts)
         with np.errstate(invalid="ignore"):
             sums["speed"] = totals / np.add.reduceat(weights, starts)
+        sums["speed"][np.isin(get_keys(sums), self._unreadable_speed_keys)] = np.nan
         is_complete &= ~np.isnan([sums[name] for name in QUANTITIES]).all(axis=0)
         for mask, message in (
             (~is_complete & ~has_surplus, INCOMPLETE_MESSAGE),
