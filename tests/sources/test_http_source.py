@@ -280,3 +280,13 @@ def test_site_table_is_fetched_rarely_and_again_for_a_new_version(site):
         state.update(version=4, minute=1)
         assert [list_codes(site.run_poll()) for _ in range(2)] == [["source_rows_rejected"], []]
     assert site.get_flows() == {(0, "a"): 10, (1, "a"): 10}
+
+
+def test_plain_http_poll_loads_no_trusted_certificates(site, monkeypatch):
+    """Loading those of the system takes ten times as long as a small poll."""
+    loads = []
+    monkeypatch.setattr(ssl.SSLContext, "load_default_certs", lambda *x: loads.append(x))
+    with run_feed_server(lambda _: format_reply(CSV)) as feed:
+        site.start_source(url=feed.url)
+        site.run_poll()
+    assert (site.get_flows(), loads) == ({(0, "a"): 15}, [])

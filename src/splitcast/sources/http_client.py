@@ -58,7 +58,8 @@ class HttpClient:
         self._home_url, self._credentials, self._reader = home_url, credentials, reader
         self._files, self._headers = files, httpx.Headers(PUBLIC_HEADERS)
         self._headers.update(httpx.Headers(headers, encoding="utf-8"))
-        self._clients: dict[bool, httpx.AsyncClient] = {}  # by whether they have the credentials
+        # By whether they have the credentials, and by scheme
+        self._clients: dict[tuple[bool, str], httpx.AsyncClient] = {}
 
     async def aclose(self) -> None:
         for client in self._clients.values():
@@ -106,13 +107,18 @@ class HttpClient:
         )
 
     def _get_client(self, url: httpx.URL) -> httpx.AsyncClient:
-        if (is_home := self._is_home(url)) not in self._clients:
-            self._clients[is_home] = httpx.AsyncClient(
+        is_home = self._is_home(url)
+        if (is_home, url.scheme) not in self._clients:
+            if url.scheme == "http":  # loading the system's certificates takes most of a small poll
+                context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+            else:
+                context = self._credentials.create_tls_context(has_certificate=is_home)
+            self._clients[is_home, url.scheme] = httpx.AsyncClient(
                 headers=self._headers if is_home else PUBLIC_HEADERS,
-                verify=self._credentials.create_tls_context(has_certificate=is_home),
+                verify=context,
                 timeout=None,  # the caller limits the whole poll
             )
-        return self._clients[is_home]
+        return self._clients[is_home, url.scheme]
 
     @asynccontextmanager
     async def _open_response(
