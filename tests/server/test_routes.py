@@ -263,3 +263,11 @@ def test_dashboard_lists_the_routes(api):
         expect(rows.locator("th")).to_have_text([ROUTE_ID, "retired no speed at 1 detector"])
         expect(rows.first.locator("td")).to_have_text(["6.0 km", *[re.compile(r"^5\.0 4\.")] * 3])
         expect(rows.last.locator("td").last).to_have_text("\N{EN DASH}")
+
+
+@pytest.mark.parametrize("suffix", ["\0", "\x1b[0m"])
+def test_control_character_does_not_split_a_route(tmp_path, suffix):
+    site, path = create_sites(tmp_path) / "north", tmp_path / "routes.csv"
+    path.write_text(f"route_id,detector_id,length_m\nA2{suffix},b,100\nA2,a,300\n")
+    with pytest.raises(Exception, match=r"line 2: route_id .* has a control character"):
+        invoke_site_command("routes", site, path)

@@ -1,5 +1,6 @@
 """routes.toml: the routes whose travel times a site forecasts. It is in no card and no manifest."""
 
+import unicodedata
 from collections.abc import Container, Mapping
 from pathlib import Path
 from typing import Annotated
@@ -54,7 +55,10 @@ def read_route_table(path: Path, detector_ids: Container[str]) -> dict[str, Rout
     def add_segment(row: TableRow) -> None:
         detector_id = row.get_id("detector_id", detector_ids)
         length_m = row.get_number("length_m", 1, MAX_SEGMENT_LENGTH_M)
-        routes.setdefault(row.cells["route_id"], []).append(Segment(detector_id, length_m))
+        route_id = row.cells["route_id"]
+        if any(unicodedata.category(character) == "Cc" for character in route_id):
+            row.errors.append(f"route_id {route_id!r:.80} has a control character")
+        routes.setdefault(route_id, []).append(Segment(detector_id, length_m))
 
     visit_rows(path, ROUTE_COLUMNS, tuple(ROUTE_COLUMNS), add_segment, ("length_m",))
     for route_id, segments in routes.items():
