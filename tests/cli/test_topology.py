@@ -103,3 +103,10 @@ def test_sumo_links_include_the_length_inside_a_junction(tmp_path):
     (tmp_path / "loops.xml").write_text(f"<additional>{''.join(elements)}</additional>")
     result = invoke_command(print_link_proposals, network, tmp_path / "loops.xml")
     assert result.stdout.splitlines()[1:] == ["a,b,92,", "b,c,100,"]
+
+
+def test_detector_list_is_utf_8_in_any_locale(tmp_path):
+    path = tmp_path / "stations.geojson"
+    path.write_text(json.dumps({"features": [{"id": "Süd-北"}]}))
+    result = CliRunner(charset="latin-1").invoke(print_detector_list, [str(path)])
+    assert result.stdout_bytes.decode().splitlines()[1] == "Süd-北,,,,"

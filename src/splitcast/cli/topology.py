@@ -1,7 +1,8 @@
 """`region list-detectors` and `region propose-links`, which print topology files to review."""
 
 import csv
-import sys
+import io
+from collections.abc import Sequence
 from pathlib import Path
 
 import click
@@ -24,13 +25,13 @@ DIRECTION_NOTE = "check the direction: a detector on a two-way road has no beari
 def print_detector_list(file: Path, id_property: str | None) -> None:
     """Print a detectors.csv from FILE, which is GeoJSON or a DATEX II site table."""
     detectors = read_detector_list(file, id_property)
-    writer = csv.writer(sys.stdout, lineterminator="\n")
-    writer.writerow(ListedDetector._fields)
+    rows: list[Sequence[object]] = [ListedDetector._fields]
     for detector_id, latitude, longitude, name, bearing in detectors:
         point = (cell and _format_coordinate(cell) for cell in (latitude, longitude))
-        writer.writerow(
+        rows.append(
             [escape_formula(detector_id), *point, escape_formula(name), escape_formula(bearing)]
         )
+    _print_table(rows)
 
 
 @click.command()
@@ -62,15 +63,22 @@ def print_link_proposals(
         graph = read_sumo_graph(network, detectors)
     else:
         graph = read_osm_graph(network, detectors, max_offset)
-    writer = csv.writer(sys.stdout, lineterminator="\n")
-    writer.writerow(["from_detector", "to_detector", "distance_m", "note"])
+    rows: list[Sequence[object]] = [["from_detector", "to_detector", "distance_m", "note"]]
     for link in propose_links(graph, max_distance):
         ends = link.from_detector, link.to_detector
         note = DIRECTION_NOTE * any(len(graph.positions[end]) > 1 for end in ends)
-        writer.writerow([*map(escape_formula, ends), link.distance_m, note])
+        rows.append([*map(escape_formula, ends), link.distance_m, note])
+    _print_table(rows)
     if unmatched := [key for key, positions in graph.positions.items() if not positions]:
         names = ", ".join(map(repr, unmatched))
         click.echo(f"No road is within {max_offset:g} m of {names}.", err=True)
+
+
+def _print_table(rows: list[Sequence[object]]) -> None:
+    """A topology file is UTF-8, whatever the locale is."""
+    text = io.StringIO()
+    csv.writer(text, lineterminator="\n").writerows(rows)
+    click.echo(text.getvalue().encode(), nl=False)
 
 
 def _format_coordinate(text: str) -> str:
