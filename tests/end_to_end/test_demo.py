@@ -15,6 +15,13 @@ from tests.support.cluster import reserve_ports, run_command, start_command, wai
 
 # Site, mode, pid, step, three forecasts, three errors and KB/s.
 SCORED_ROW = re.compile(r"s000 +joint(?: +\d+){5}" + r" +(\d+\.\d+)" * 4)
+FEATURE_PATTERNS = [
+    r"Hub +s000 forecasts 50 detectors with 1 of 1 neighbors",
+    r"Pulled feed +s000 has polled [1-9].* of 0[6-9]:",  # the imported history ends before 06:00
+    r"Dead detector +s000-d\d+ counts 0: stuck.*; forecast [1-9]",
+    r"Route +crosstown \(\d+ km\) will take \d+\.\d min",
+    r"Jam +Likely at [1-9].*the slowest is [1-5]\d km/h",
+]
 MODE_TEXTS = {
     "joint": "2 of 2 neighbors",
     "partial": "1 of 2 neighbors",
@@ -168,3 +175,33 @@ def test_map_and_table_follow_paused_and_killed_sites(tmp_path):
         click_action(page, "s001", "pause")  # a paused site must be stopped too
         expect_modes(page, "partial", "paused", "partial")
         process.send_signal(signal.SIGINT)
+
+
+def test_table_map_and_dashboard_show_each_feature(tmp_path, monkeypatch):
+    with open_page() as page, socket.socket() as closed_proxy:
+        closed_proxy.bind(("127.0.0.1", 0))  # the hub must not poll through it
+        with monkeypatch.context() as patch:
+            patch.setenv("http_proxy", f"http://127.0.0.1:{closed_proxy.getsockname()[1]}")
+            patch.delenv("no_proxy", raising=False)
+            with start_demo(tmp_path, "--sites", 2) as (process, output_path):
+                check_features(page, output_path)
+                process.send_signal(signal.SIGINT)
+
+
+def check_features(page, output_path):
+    map_url, map_token, _, _ = read_links(output_path)
+    page.goto(f"{map_url}#token={map_token}")
+    with page.context.expect_page() as opened:
+        page.get_by_role("link", name="Dead detector").click()
+    dashboard = opened.value
+    dead_name = dashboard.locator("#detector-name").filter(has_text="Route").inner_text()
+    expect(dashboard.locator("#suspects")).to_contain_text(dead_name)
+    expect(dashboard.locator("#routes")).to_contain_text("crosstown")
+    dashboard.close()
+    expect(page.locator("#map .route")).to_have_count(1)
+    expect(page.locator("#highlights li")).to_have_count(len(FEATURE_PATTERNS))
+    for pattern in FEATURE_PATTERNS:
+        wait_until(
+            lambda x=pattern: re.search(x, output_path.read_text()), 120, description=pattern
+        )
+    expect(page.locator("#map .detector[data-level=congested]").first).to_be_visible()

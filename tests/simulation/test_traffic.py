@@ -90,3 +90,12 @@ def test_some_readings_arrive_up_to_8_minutes_late():
     delays = SiteTraffic(MANIFEST, "s000").get_arrival_times(timestamps) - timestamps[:, None] - 60
     assert delays.min() == 0 and 450 < delays.max() <= 480
     assert np.mean(delays > 0) == pytest.approx(0.05, abs=0.01)
+
+
+def test_any_time_range_gives_the_same_speeds():
+    traffic, timestamps = SiteTraffic(MANIFEST, "s000"), MONDAY + np.arange(0, 7 * DAY_S, 60)
+    expected = traffic.generate_speeds(timestamps)
+    slow_row = np.argmin(expected.min(axis=1))
+    assert expected[slow_row].min() < 60 < np.percentile(expected, 1)
+    for rows in (slice(slow_row, slow_row + 1), slice(1430, 1450), slice(5, 5)):
+        np.testing.assert_array_equal(traffic.generate_speeds(timestamps[rows]), expected[rows])

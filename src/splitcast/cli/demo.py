@@ -10,11 +10,12 @@ import click
 from rich import box
 from rich.console import Console, Group
 from rich.live import Live
-from rich.table import Table
+from rich.table import Column, Table
 from rich.text import Text
 
 from splitcast.cli.options import PORT
 from splitcast.cluster import feeder
+from splitcast.demo.highlights import list_highlights
 from splitcast.demo.map import MapServer
 from splitcast.demo.region import FEED_SPEED, DemoRegion, run_demo_region
 from splitcast.demo.site import POLL_PERIOD_S
@@ -30,11 +31,11 @@ ERROR_COLUMNS = {"served": "Error", "profile": "Profile", "persistence": "Persis
     "--sites",
     "site_count",
     type=click.IntRange(1, 100),
-    default=12,
+    default=9,
     show_default=True,
-    help="Number of sites.",
+    help="Number of sites. The first is the hub.",
 )
-@click.option("--seed", default=0, help="Seed of the topology, the traffic and the weights.")
+@click.option("--seed", default=0, help="Seed of the traffic and the weights.")
 @click.option(
     "--duration",
     "duration_s",
@@ -57,7 +58,7 @@ def run_demo(site_count: int, seed: int, duration_s: float, port: int | None) ->
     with (
         suppress(KeyboardInterrupt),
         MapServer(port or 0) as map_server,  # first, so that a port in use fails at once
-        run_demo_region(site_count, seed, port) as region,
+        run_demo_region(site_count, seed, port, map_server.feed_url) as region,
         map_server.serve_region(region) as map_url,
     ):
         entry = next(iter(region.sites.values())).entry
@@ -113,9 +114,11 @@ def _render_table(region: DemoRegion) -> Group:
     origin = max(site.summary.forecast.get("origin", "") for site in sites) or "the newest reading"
     legend = (
         f"+15/30/60: one detector's forecast in vehicles/min from {origin}.\n"
-        "Error: running MAE at 15 min, beside the profile and persistence baselines.\n"
-        f"Data time runs at {FEED_SPEED}x, so the first errors take {15 * 60 // FEED_SPEED} s."
+        f"Error: MAE at 15 min, beside two baselines. Data time runs at {FEED_SPEED}x."
     )
+    highlights = Table.grid(Column(style="bold", no_wrap=True), Column(), padding=(0, 1))
+    for highlight in list_highlights(region):
+        highlights.add_row(highlight.title, Text(highlight.text))
     events = [
         Text(f"{report.event.description} {report.observation}")
         for report in region.report_events()
@@ -126,7 +129,7 @@ def _render_table(region: DemoRegion) -> Group:
         events += [
             Text(f"{gain['site_id']}: {each['summary']}") for each in periods if each["served_mae"]
         ]
-    return Group("", table, Text(legend, "dim"), *events, *problems)
+    return Group("", table, Text(legend, "dim"), highlights, *events, *problems)
 
 
 def _format_number(value: float | None, decimal_count: int) -> str:

@@ -1,9 +1,11 @@
 """The loopback HTTP server of the demo's region map.
 
 It has its own random token, so that neither another local user nor a web page can read the sites'
-operator tokens or signal their processes. It never sends a write token.
+operator tokens or signal their processes. It never sends a write token. The hub's feed has only
+invented readings, and needs no token.
 """
 
+import re
 import secrets
 import signal
 import threading
@@ -14,6 +16,7 @@ from socketserver import ThreadingTCPServer
 
 import msgspec
 
+from splitcast.demo.highlights import list_highlights
 from splitcast.demo.region import DemoRegion
 from splitcast.errors import InputError
 from splitcast.http.authentication import TokenVerifier
@@ -21,6 +24,7 @@ from splitcast.http.responses import HttpError, encode_error_response, encode_re
 from splitcast.region.display_unit import get_display_unit
 from splitcast.server.static_files import build_not_found_error, read_static_response
 
+FEED_PATTERN = re.compile(r"/feed(?:\?since=([0-9]{1,12}))?")
 ACTION_SIGNALS = {"pause": signal.SIGSTOP, "resume": signal.SIGCONT, "kill": signal.SIGKILL}
 
 
@@ -33,6 +37,8 @@ class MapServer(ThreadingTCPServer):
             super().__init__(("127.0.0.1", port), MapRequestHandler)
         except OSError as error:
             raise InputError(f"cannot listen on port {port}: {error.strerror}") from error
+        self.url = f"http://127.0.0.1:{self.server_address[1]}/"
+        self.feed_url = f"{self.url}feed"
         self._token = secrets.token_urlsafe(16)
         self._verifier = TokenVerifier((self._token,), ())
 
@@ -42,11 +48,14 @@ class MapServer(ThreadingTCPServer):
         self._region = region
         threading.Thread(target=self.serve_forever, daemon=True).start()
         try:
-            yield f"http://127.0.0.1:{self.server_address[1]}/#token={self._token}"
+            yield f"{self.url}#token={self._token}"
         finally:
             self.shutdown()
 
-    def answer_request(self, method: str, path: str, authorization: str) -> bytes:
+    def answer_request(self, method: str, target: str, authorization: str) -> bytes:
+        if match := FEED_PATTERN.fullmatch(target):
+            return encode_response(self._region.feed.encode_readings(int(match[1] or 0)))
+        path = target.partition("?")[0]
         if not path.startswith(("/roads", "/sites")):
             return read_static_response(b"/dashboard/map.html" if path == "/" else path.encode())
         self._verifier.verify_header(authorization.encode(), "read")
@@ -59,6 +68,7 @@ class MapServer(ThreadingTCPServer):
                 state: dict[str, object] = {
                     "sites": summaries,
                     "events": self._region.report_events(),
+                    "highlights": list_highlights(self._region),
                 }
                 state["gain"] = self._region.get_gain_report()
                 return encode_response(msgspec.json.encode(state))
@@ -78,9 +88,8 @@ class MapRequestHandler(BaseHTTPRequestHandler):
 
     def do_GET(self) -> None:
         authorization = self.headers.get("Authorization", "")
-        path = self.path.partition("?")[0]
         try:
-            response = self.server.answer_request(self.command, path, authorization)
+            response = self.server.answer_request(self.command, self.path, authorization)
         except HttpError as error:
             response = encode_error_response(error)
         self.wfile.write(response)
@@ -96,6 +105,7 @@ def _describe_roads(region: DemoRegion) -> dict[str, object]:
         "coordinates": manifest.coordinates,
         "names": {detector_id: details.name for detector_id, details in region.details.items()},
         "links": [(link.from_detector, link.to_detector) for link in manifest.links],
+        "route": [segment.detector_id for segment in region.scenario.route],
         "sites": {
             site_id: {
                 "detectors": manifest.sites[site_id].detectors,

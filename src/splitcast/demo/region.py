@@ -1,5 +1,6 @@
 """The demo's region: synthetic, in a temporary directory, and fed faster than real time."""
 
+import os
 import signal
 import socket
 import threading
@@ -16,11 +17,13 @@ import numpy as np
 from msgspec import Struct
 
 from splitcast.cluster.feeder import FeedClock, Feeder, create_synthetic_source
-from splitcast.cluster.history import generate_histories
+from splitcast.cluster.history import import_site_history
 from splitcast.cluster.inventory import build_inventory
 from splitcast.cluster.provisioning import Deployment, provision_sites
 from splitcast.cluster.site_process import start_processes, stop_processes
 from splitcast.cluster.workers import create_worker_pool
+from splitcast.demo.feed import PulledFeed, save_pulled_source
+from splitcast.demo.layout import generate_hub_topology
 from splitcast.demo.scenario import Event, Scenario, create_scenario, generate_detector_details
 from splitcast.demo.site import POLL_PERIOD_S, DemoSite
 from splitcast.errors import SplitcastError
@@ -28,13 +31,15 @@ from splitcast.region.detector_details import DetectorDetails, write_detector_de
 from splitcast.region.manifest import Manifest
 from splitcast.region.parameters import create_parameters
 from splitcast.region.topology import build_manifest, extract_site_manifests
-from splitcast.schema.time_grid import LABEL_S
-from splitcast.simulation.topology import generate_topology
+from splitcast.schema.time_grid import DAY_S, LABEL_S
+from splitcast.settings.routes import write_routes
 from splitcast.simulation.traffic import SiteTraffic
 
 FEED_SPEED = 60  # the first 15-minute label arrives after 15 s
 PORTS = range(14_000, 15_000)  # below the ephemeral ports, which outbound connections take
 START_TIMEOUT_S = 60
+HISTORY_DAYS = 14  # the start takes time in proportion
+ROUTE_ID = "crosstown"
 
 
 class EventReport(Struct, frozen=True):
@@ -50,7 +55,8 @@ class DemoRegion:
     sites: dict[str, DemoSite]
     scenario: Scenario
     clock: FeedClock
-    scenario_traffic: SiteTraffic  # of the scenario's site
+    scenario_traffic: SiteTraffic  # of the scenario's site, which is the hub
+    feed: PulledFeed  # of that site too
 
     def get_gain_report(self) -> dict[str, Any] | None:
         """Return the body of /v1/gain at the scenario's site, which its dashboard shows too."""
@@ -89,13 +95,18 @@ class DemoRegion:
 
 
 @contextmanager
-def run_demo_region(site_count: int, seed: int, map_port: int | None) -> Iterator[DemoRegion]:
+def run_demo_region(
+    site_count: int, seed: int, map_port: int | None, feed_url: str
+) -> Iterator[DemoRegion]:
     """Create, start and feed a region. On exit, stop every site and delete the directory.
 
-    The sites get the first free ports above `map_port`, or else in PORTS.
+    The sites get the first free ports above `map_port`, or else in PORTS. The caller serves
+    the region's `feed` at `feed_url`.
     """
-    parameters = create_parameters(seed=seed, synthetic=True, replay=True)
-    manifest = build_manifest(generate_topology(site_count, seed), parameters)
+    parameters = create_parameters(
+        seed=seed, synthetic=True, replay=True, history_days=HISTORY_DAYS
+    )
+    manifest = build_manifest(generate_hub_topology(site_count), parameters)
     feed_start = _get_feed_start()
     details, scenario = generate_detector_details(manifest), create_scenario(manifest, feed_start)
     ports = range(map_port + 1, min(map_port + len(PORTS), 2**16)) if map_port else PORTS
@@ -106,10 +117,24 @@ def run_demo_region(site_count: int, seed: int, map_port: int | None) -> Iterato
         directory = Path(directory_name)
         provision_sites(directory, manifest, Deployment(base_port=base_port))
         inventory = build_inventory(directory)
-        for entry in inventory:
-            detector_ids = manifest.sites[entry.site_id].detectors
-            write_detector_details(Path(entry.directory), details, detector_ids)
-        list(generate_histories([Path(entry.directory) for entry in inventory], feed_start))
+        directories = {entry.site_id: Path(entry.directory) for entry in inventory}
+        traffic = {
+            key: scenario.create_traffic(excerpt, key, time.time())
+            for key, excerpt in extract_site_manifests(manifest).items()
+        }
+        for key, site_directory in directories.items():
+            write_detector_details(site_directory, details, manifest.sites[key].detectors)
+        write_routes(directories[scenario.site_id], {ROUTE_ID: scenario.route})
+        save_pulled_source(directories[scenario.site_id], feed_url, parameters.interval_s)
+        # A source would otherwise send its polls to the user's http_proxy.
+        os.environ["no_proxy"] = "127.0.0.1"
+
+        def store_history(key: str) -> None:
+            block = traffic[key].generate_readings(feed_start - HISTORY_DAYS * DAY_S, feed_start)
+            import_site_history(directories[key], block)
+
+        with create_worker_pool(1) as executor:  # threads, which need no imports of their own
+            list(executor.map(store_history, directories))
 
         stop_requested = threading.Event()
         sites = [
@@ -122,11 +147,6 @@ def run_demo_region(site_count: int, seed: int, map_port: int | None) -> Iterato
                 executor.submit(
                     start_processes, [site.process for site in sites], len(sites)
                 ).result()
-            excerpts = extract_site_manifests(manifest)
-            traffic = {
-                key: scenario.create_traffic(excerpts[key], key, time.time())
-                for key in manifest.sites
-            }
             for site in sites:
                 site.start()
             _wait_until_serving(sites)
@@ -136,10 +156,12 @@ def run_demo_region(site_count: int, seed: int, map_port: int | None) -> Iterato
                 source = create_synthetic_source(traffic[site.entry.site_id], parameters.interval_s)
                 if site.entry.site_id == scenario.site_id:
                     source = scenario.interrupt_source(source)
-                feeder.start_site(site.entry, source, feed_start)
+                    feed = PulledFeed(source, clock, parameters.interval_s)
+                else:
+                    feeder.start_site(site.entry, source, feed_start)
             sites_by_id = {site.entry.site_id: site for site in sites}
             yield DemoRegion(
-                manifest, details, sites_by_id, scenario, clock, traffic[scenario.site_id]
+                manifest, details, sites_by_id, scenario, clock, traffic[scenario.site_id], feed
             )
         finally:
             stop_requested.set()

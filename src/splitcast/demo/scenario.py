@@ -1,4 +1,4 @@
-"""The demo's scripted events: an incident that crosses a boundary, then a feed outage.
+"""The demo's script: a dead detector, an incident that crosses a boundary, then a feed outage.
 
 The sites are not told about them. They see only their own readings and their neighbors' embeddings.
 """
@@ -11,15 +11,19 @@ from typing import Literal
 from msgspec import Struct
 
 from splitcast.cluster.feeder import Reading, ReadingSource
+from splitcast.demo.layout import build_route
+from splitcast.demo.traffic import DemoTraffic, DetectorFailure
 from splitcast.region.detector_details import DetectorDetails
 from splitcast.region.manifest import Link, Manifest
+from splitcast.settings.routes import Route
 from splitcast.simulation.topology import METERS_PER_DEGREE
-from splitcast.simulation.traffic import DemandDrop, Incident, SiteTraffic
+from splitcast.simulation.traffic import DemandDrop, Incident
 
 CYCLE_S = 240 * 60
 # [start, end) in minutes of each cycle, which are seconds in real time.
 INCIDENT_MINUTES, OUTAGE_MINUTES, SNOW_MINUTES = (20, 60), (85, 175), (95, 200)
 CAPACITY_LOSS, SNOW_DEMAND_LOSS = 0.7, 0.35
+FAILURE_AGE_S = 8 * 3600  # at the start, so that the first forecast already flags the detector
 HEADINGS = ("eastbound", "northbound", "westbound", "southbound")
 ORIGIN_KM = 10  # the position of a boundary on its road
 LANE_COUNT, LANE_CAPACITY = 3, 2000.0
@@ -42,6 +46,8 @@ class Scenario:
     site_id: str
     neighbor_id: str  # the site in which the incident begins
     link: Link | None  # the road from site_id to it; None in a region of one site
+    route: Route  # through site_id, up to that road
+    failure: DetectorFailure  # at site_id, off the route
 
     def list_events(self, data_time: float) -> list[Event]:
         """Return the events of the cycle that contains `data_time`."""
@@ -68,10 +74,10 @@ class Scenario:
             ),
         ]
 
-    def create_traffic(self, manifest: Manifest, site_id: str, end: float) -> SiteTraffic:
+    def create_traffic(self, manifest: Manifest, site_id: str, end: float) -> DemoTraffic:
         """Return the traffic of `site_id`, with the events of every cycle that starts by `end`."""
         if self.link is None:
-            return SiteTraffic(manifest, site_id)
+            return DemoTraffic(manifest, site_id, (), (), self.failure)
 
         def list_periods(first_minute: int, end_minute: int) -> list[tuple[int, int]]:
             starts = range(self.start + 60 * first_minute, int(end) + CYCLE_S, CYCLE_S)
@@ -82,7 +88,7 @@ class Scenario:
             for period in list_periods(*INCIDENT_MINUTES)
         ]
         drops = [DemandDrop(*period, SNOW_DEMAND_LOSS) for period in list_periods(*SNOW_MINUTES)]
-        return SiteTraffic(manifest, site_id, incidents, drops)
+        return DemoTraffic(manifest, site_id, incidents, drops, self.failure)
 
     def interrupt_source(self, source: ReadingSource) -> ReadingSource:
         """Return a source that delivers the readings of each outage only when it ends."""
@@ -107,9 +113,14 @@ def create_scenario(manifest: Manifest, start: int) -> Scenario:
         for link in manifest.links
         if owners[link.from_detector] == site_id != owners[link.to_detector]
     ]
-    if not exits:
-        return Scenario(start, site_id, site_id, None)
-    return Scenario(start, site_id, owners[exits[0].to_detector], exits[0])
+    detector_ids = manifest.sites[site_id].detectors
+    link = exits[0] if exits else None
+    route = build_route(manifest, site_id, link.from_detector if link else detector_ids[-2])
+    route_ids = {segment.detector_id for segment in route}
+    other_ids = [key for key in detector_ids if key not in route_ids]
+    failure = DetectorFailure(other_ids[2 * len(other_ids) // 3], start - FAILURE_AGE_S)
+    neighbor_id = owners[link.to_detector] if link else site_id
+    return Scenario(start, site_id, neighbor_id, link, route, failure)
 
 
 def generate_detector_details(manifest: Manifest) -> dict[str, DetectorDetails]:

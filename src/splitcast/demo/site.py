@@ -15,11 +15,12 @@ from splitcast.admin.api_client import send_request
 from splitcast.cluster.inventory import ClusterSite
 from splitcast.cluster.site_process import SiteProcess, reap_orphans, start_processes
 
-POLL_PERIOD_S = 0.5
+POLL_PERIOD_S = 1.0
 REQUEST_TIMEOUT_S = 2.0
 GAIN_PERIOD_S = 5.0
-FORECAST_PATH = "/v1/forecast?include=typical,interval"  # the map tells a closure by its interval
-RATE_SAMPLE_COUNT = 20
+# The map tells a closure by its interval.
+FORECAST_PATH = "/v1/forecast?include=typical,interval,speed,congestion"
+RATE_SAMPLE_COUNT = 10
 RESTART_DELAY_S = 8.0  # long enough to see the neighbors change mode
 
 
@@ -30,11 +31,12 @@ class SiteSummary(Struct, frozen=True):
     forecast: dict[str, Any] = {}  # the body of FORECAST_PATH
     errors: dict[str, list[float | None]] = {}
     peer_bytes_per_s: float | None = None
+    routes: list[dict[str, Any]] = []  # those of /v1/routes
 
 
 class DemoSite(threading.Thread):
     def __init__(
-        self, entry: ClusterSite, stop_requested: threading.Event, site_count: int, polls_gain: bool
+        self, entry: ClusterSite, stop_requested: threading.Event, site_count: int, is_hub: bool
     ) -> None:
         super().__init__(name=entry.site_id)
         directory = Path(entry.directory)
@@ -42,7 +44,8 @@ class DemoSite(threading.Thread):
         self.process = SiteProcess(directory, directory / "site.log")
         self.summary = SiteSummary("starting")
         self.gain_report: dict[str, Any] | None = None
-        self._gain_time = -math.inf if polls_gain else math.inf  # of the last request
+        self._gain_time = -math.inf  # of the last request
+        self._is_hub = is_hub
         self._stop_requested = stop_requested
         self._site_count = site_count
         self._byte_counts: deque[tuple[float, int]] = deque(maxlen=RATE_SAMPLE_COUNT)
@@ -69,7 +72,8 @@ class DemoSite(threading.Thread):
             if not status["serving"]:
                 return SiteSummary("starting")
             forecast = self._get_json(FORECAST_PATH)
-            if time.monotonic() >= self._gain_time + GAIN_PERIOD_S:
+            routes = self._get_json("/v1/routes")["routes"] if self._is_hub else []
+            if self._is_hub and time.monotonic() >= self._gain_time + GAIN_PERIOD_S:
                 self.gain_report = self._get_json("/v1/gain")
                 self._gain_time = time.monotonic()
         except ConnectionRefusedError:
@@ -83,6 +87,7 @@ class DemoSite(threading.Thread):
             forecast=forecast,
             errors=status["errors"],
             peer_bytes_per_s=self._update_byte_rate(status["peer_bytes_sent"]),
+            routes=routes,
         )
 
     def _get_json(self, path: str) -> Any:

@@ -1,9 +1,9 @@
-"""Seeded synthetic traffic counts.
+"""Seeded synthetic traffic counts and speeds.
 
 Demand enters the road at every detector, with a daily and weekly cycle and slow random variation,
 and travels downstream at free-flow speed. An incident cuts the capacity at one detector: the flow
 downstream drops, a queue spreads upstream as a kinematic wave, and then discharges above demand.
-Counts are Poisson samples of the resulting flow.
+Counts are Poisson samples of the resulting flow. Speeds fall only in a queue.
 
 Every random quantity is a hash of (seed, detector, time), so any site and time range can be
 generated alone and agrees with the others, across site boundaries too.
@@ -23,6 +23,8 @@ from splitcast.schema.time_grid import DAY_S, HOUR_S, SATURDAY, TimeGrid
 TRIP_LINK_COUNT = 4  # links that a vehicle drives, and the reach of an incident
 FREE_FLOW_SPEED_M_PER_S = 25.0
 QUEUE_WAVE_SPEED_M_PER_S = 4.0
+QUEUE_SPEED_EXPONENT = 1.3  # a loss of 70% of the capacity leaves 21% of the speed
+SPEED_VARIATION = 0.15  # the relative range between detectors, and again between intervals
 VARIATIONS = ((1200, 0.5), (4 * HOUR_S, 0.5))  # (knot spacing in seconds, relative range)
 INCIDENTS_PER_DETECTOR_DAY = 0.04
 DISCHARGE_DURATION_RATIO = 2.0
@@ -50,6 +52,16 @@ class DemandDrop(NamedTuple):
     start: int
     duration_s: int
     fraction: float
+
+
+class _LocalIncident(NamedTuple):
+    """An incident as it arrives at the detector of `column`."""
+
+    column: int
+    cause: int  # 0 at that detector, up to TRIP_LINK_COUNT upstream, and above that downstream
+    start: float
+    duration_s: float
+    capacity_loss: float
 
 
 class SiteTraffic:
@@ -82,8 +94,8 @@ class SiteTraffic:
         self._incident_delays = np.hstack(
             [self._travel_times, queue_distances / QUEUE_WAVE_SPEED_M_PER_S]
         )
-        self._scripted_incidents = [  # (column, the incident as it arrives there)
-            (index[0], incident._replace(start=incident.start + self._incident_delays[index]))
+        self._scripted_incidents = [  # ((column, cause), the incident as it arrives there)
+            (index, incident._replace(start=incident.start + self._incident_delays[index]))
             for incident in incidents
             for index in zip(
                 *np.nonzero(self._incident_keys == self._hash_ids([[incident.detector_id]])),
@@ -97,7 +109,8 @@ class SiteTraffic:
         offsets = np.arange(0, HOUR_S, self._grid.interval_s)
         timestamps = (hours[:, None] * HOUR_S + offsets).ravel()
         flow = self._compute_demand(hours, timestamps) * self._grid.interval_s / 60
-        self._apply_incidents(flow, timestamps)
+        for column, _, onset, duration_s, capacity_loss in self._list_incidents(timestamps):
+            _apply_incident(flow[:, column], timestamps, onset, duration_s, capacity_loss)
         for drop in self._demand_drops:
             if timestamps[0] - drop.duration_s < drop.start <= timestamps[-1]:
                 knots = [0, DEMAND_RAMP_S, drop.duration_s - DEMAND_RAMP_S, drop.duration_s]
@@ -107,6 +120,17 @@ class SiteTraffic:
         counts = np.concatenate(list(map(self._sample_hour, hours.tolist(), hourly_flow)))
         selected = (start <= timestamps) & (timestamps < end)
         return ReadingBlock(timestamps[selected], self.detector_ids, {"flow": counts[selected]})
+
+    def generate_speeds(self, timestamps: NDArray[np.int64]) -> NDArray[np.float32]:
+        """Return whole km/h, [time, detector], for ascending `timestamps`."""
+        speeds = np.full((len(timestamps), len(self._keys)), 3.6 * FREE_FLOW_SPEED_M_PER_S)
+        speeds *= 1 + SPEED_VARIATION * _draw_uniform(self._keys, 0, "free_flow")
+        speeds *= 1 + SPEED_VARIATION * _draw_uniform(self._keys, timestamps[:, None], "speed")
+        for column, cause, start, duration_s, capacity_loss in self._list_incidents(timestamps):
+            if not 0 < cause <= TRIP_LINK_COUNT:  # the road after an incident flows freely
+                blocked, cleared = np.searchsorted(timestamps, [start, start + duration_s])
+                speeds[blocked:cleared, column] *= (1 - capacity_loss) ** QUEUE_SPEED_EXPONENT
+        return speeds.round().astype(np.float32)
 
     def get_arrival_times(self, timestamps: NDArray[np.int64]) -> Values:
         """Return when a live feed delivers each reading, [time, detector]."""
@@ -143,7 +167,9 @@ class SiteTraffic:
         flow: Values = total[index] + (remainder / 900)[:, None] * np.diff(total, axis=0)[index]
         return flow
 
-    def _apply_incidents(self, flow: Values, timestamps: NDArray[np.int64]) -> None:
+    def _list_incidents(self, timestamps: NDArray[np.int64]) -> Iterator[_LocalIncident]:
+        if not len(timestamps):
+            return
         days = np.arange(timestamps[0] // DAY_S - 1, timestamps[-1] // DAY_S + 1)[:, None, None]
         occurrence, onset, length, severity = (
             _draw_uniform(self._incident_keys, days, name)
@@ -152,10 +178,10 @@ class SiteTraffic:
         starts = (days + onset) * DAY_S + self._incident_delays
         for index in zip(*np.nonzero(occurrence < INCIDENTS_PER_DETECTOR_DAY), strict=True):
             duration_s, capacity_loss = 900 + 3600 * length[index], 0.3 + 0.5 * severity[index]
-            _apply_incident(flow[:, index[1]], timestamps, starts[index], duration_s, capacity_loss)
-        for column, (_, start, duration_s, capacity_loss) in self._scripted_incidents:
+            yield _LocalIncident(index[1], index[2], starts[index], duration_s, capacity_loss)
+        for (column, cause), (_, start, duration_s, capacity_loss) in self._scripted_incidents:
             if timestamps[0] - DAY_S < start <= timestamps[-1]:
-                _apply_incident(flow[:, column], timestamps, start, duration_s, capacity_loss)
+                yield _LocalIncident(column, cause, start, duration_s, capacity_loss)
 
     def _sample_hour(self, hour: int, flow: Values) -> NDArray[np.float32]:
         generator = np.random.default_rng([int(self._keys[0]), hour])

@@ -103,13 +103,18 @@ async function buildRegion() {
       radius: sites.length > 25 ? 1.5 : 3,
     },
   );
+  const routePositions = region.route.map((id) => region.coordinates[id]);
+  L.polyline(routePositions, { className: "route", interactive: false })
+    .addTo(region.roadMap.map)
+    .bringToBack();
   region.updaters = new Map(sites.map(([siteId, site]) => [siteId, addSite(siteId, site)]));
   region.eventItems = [];
-  // Labels that would overlap appear on zooming in. The first two sites are adjacent.
+  region.highlightItems = [];
+  // Labels that would overlap appear on zooming in. The last two sites are adjacent.
   const { map } = region.roadMap;
   const updateLabels = () => {
     const [first, second] = sites
-      .slice(0, 2)
+      .slice(-2)
       .map(([, site]) => map.project(region.coordinates[site.detectors[0]]));
     getElement("map").classList.toggle("dense", second?.distanceTo(first) < LABEL_SIZE_PX[0]);
   };
@@ -146,11 +151,24 @@ function renderEvents(reports) {
   region.roadMap.showSelection(reports.find((report) => report.is_active)?.event.detector_id);
 }
 
+function renderHighlights(highlights) {
+  highlights.forEach(({ title, text, site_id: siteId, detector_id: detectorId }, index) => {
+    if (!region.highlightItems[index]) {
+      const attributes = { href: getDetectorUrl(siteId, detectorId), target: "_blank" };
+      const children = [createElement("a", attributes, title), createElement("span", {})];
+      region.highlightItems[index] = createElement("li", {}, ...children);
+      getElement("highlights").append(region.highlightItems[index]);
+    }
+    updateChildren(region.highlightItems[index].lastChild, text);
+  });
+}
+
 async function refreshPage() {
   if (!region) await buildRegion();
-  const { sites, events, gain } = await requestJson("sites");
+  const { sites, events, highlights, gain } = await requestJson("sites");
   for (const [siteId, updateSite] of region.updaters) updateSite(sites[siteId]);
   renderEvents(events);
+  renderHighlights(highlights);
   if (gain) {
     setText("gain-title", `What neighbors add at ${gain.site_id}`);
     renderGainReport(gain, formatter);
