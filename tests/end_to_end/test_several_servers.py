@@ -23,6 +23,7 @@ from splitcast.region.certificates import generate_api_identity
 from splitcast.region.membership import read_card
 from splitcast.server.extra_server import PROBLEM_TIMEOUT_S
 from splitcast.system.files import write_toml
+from tests.support import cluster
 from tests.support.cluster import (
     create_two_site_region,
     get_json,
@@ -40,6 +41,12 @@ import os
 from splitcast.server import server_count
 server_count.CONNECTIONS_PER_SERVER, server_count.MIN_QUIET_S = 20, 0.5
 os.sched_getaffinity = lambda _: set(range({SERVER_COUNT}))
+from splitcast.cli.main import main
+main()
+"""
+SMALL_REPLICA_LIMIT = """
+from splitcast.server import server_count
+server_count.MAX_REPLICATING_CONNECTIONS = 4
 from splitcast.cli.main import main
 main()
 """
@@ -353,3 +360,27 @@ def test_leases_and_revocations_hold_across_the_servers_of_replicas(tmp_path, st
             mains[0].process.resume()
         wait_for_new_steps(answers, 2)
     assert_steps_never_decrease(answers)
+
+
+def test_main_server_of_a_replica_leaves_its_connections_to_an_extra_one(
+    tmp_path, stack, monkeypatch
+):
+    monkeypatch.setattr(cluster, "COMMAND", [sys.executable, "-c", SMALL_REPLICA_LIMIT])
+    site = stack.enter_context(run_site(tmp_path, 3))
+    replica = wait_for_roles(site.replicas)[0]
+    pid = site.get_pid(replica)
+
+    def connect_client():
+        stack.callback((client := ServerClient(replica, pid)).connection.close)
+        return client
+
+    clients = [connect_client() for _ in range(20)]
+    wait_until(lambda: get_json(replica, "/v1/status").get("server_count") == 2)
+
+    def count_main_connections():
+        for index, client in enumerate(clients):
+            if client.send_request("/v1/forecast").headers["Connection"] == "close":
+                clients[index] = connect_client()
+        return sum(client.process.pid == pid for client in clients)
+
+    wait_until(lambda: count_main_connections() <= 4)

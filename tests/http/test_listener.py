@@ -101,6 +101,18 @@ def test_paused_server_leaves_no_new_client_waiting(two_servers):
         assert {main.send_request(encode_request()).status for _ in range(20)} == {200}
 
 
+def test_server_at_its_soft_limit_accepts_only_while_the_other_is_paused(two_servers, monkeypatch):
+    main, extra = two_servers
+    monkeypatch.setattr(listener, "MAX_DEFERRAL_S", 60)
+    monkeypatch.setattr(listener, "MAX_LIMITED_DEFERRAL_S", 60)
+    main.listener.soft_limit = 5
+    assert {main.send_request(encode_request()).status for _ in range(50)} == {200}
+    assert [each.server.counters.open_connections for each in two_servers] == [5, 45]
+    monkeypatch.setattr(listener, "MAX_LIMITED_DEFERRAL_S", 0.01)
+    with extra.pause_loop():
+        assert {main.send_request(encode_request()).status for _ in range(20)} == {200}
+
+
 def test_accepting_resumes_after_descriptor_exhaustion(api, monkeypatch, caplog):
     def fail_accept(_):
         raise OSError(errno.EMFILE, "Too many open files")

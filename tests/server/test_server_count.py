@@ -1,3 +1,5 @@
+import pytest
+
 from splitcast.server.server_count import MIN_QUIET_S, ServerCountPolicy, count_excess_connections
 
 
@@ -30,3 +32,14 @@ def test_count_falls_only_after_a_quiet_period_and_a_fixed_one_never():
 def test_only_a_busy_server_with_more_than_its_share_sheds_connections():
     assert count_excess_connections(256, 64, 1.0) == 192
     assert count_excess_connections(256, 64, 0.2) == count_excess_connections(70, 64, 1.0) == 0
+
+
+@pytest.mark.parametrize(
+    ("connection_count", "max_count", "is_fixed", "expected"),
+    [(256, 4, False, 1), (257, 1, False, 2), (20_000, 4, False, 5), (20_000, 1, True, 1)],
+)
+def test_busy_replica_has_one_more_server(connection_count, max_count, is_fixed, expected):
+    policy = ServerCountPolicy(1, max_count, is_fixed)
+    policy.has_replicas = True
+    policy.observe_connections(0, connection_count)
+    assert policy.count == expected

@@ -4,7 +4,8 @@ libuv accepts one connection per loop iteration. On a saturated site that is a f
 second, so a feed or health check would wait behind reconnecting clients for many seconds.
 
 All server processes of a site accept from one socket. One that has more connections than another
-leaves new ones to that process, unless it fails to take them.
+leaves new ones to that process, unless it fails to take them. So does one that has reached its
+`soft_limit`, however many the others have.
 """
 
 import asyncio
@@ -31,6 +32,7 @@ RESPONSES_PER_HANDSHAKE = 256  # on a saturated site
 # By which a process may have more connections than the one with the fewest.
 MAX_EXCESS_COUNT, MAX_EXCESS_FRACTION = 2, 1 / 32
 DEFERRAL_S, MAX_DEFERRAL_S = 0.001, 0.05
+MAX_LIMITED_DEFERRAL_S = 1.0  # at the soft limit; a busy process must not count as paused
 # A full process still takes this many connections a second, and answers one request on each. So
 # posts and health checks get in, and the handshakes of refused clients cost no more than that.
 MAX_OVERFLOW_COUNT, MAX_OVERFLOW_COUNT_PER_HOST = 200, 50
@@ -67,6 +69,7 @@ class Listener:
         self.socket = listening_socket
         self.socket.setblocking(False)
         self.on_accepted: Callable[[], object] = lambda: None
+        self.soft_limit = inf  # of this process's connections, while another one accepts
         self._create_protocol = create_protocol
         self._limiter, self._counters, self._table = limiter, counters, table
         self._is_tls = is_tls
@@ -101,8 +104,12 @@ class Listener:
         return len(self._tasks) + self._handshakes.client_count
 
     def _share_pending_count(self) -> None:
-        count = self.get_pending_count() if self._is_accepting else inf
+        is_available = self._is_accepting and self._get_load() < self.soft_limit
+        count = self.get_pending_count() if is_available else inf
         self._table.pending_counts[self._table.server_index] = count
+
+    def _get_load(self) -> int:
+        return self._counters.open_connections + self.get_pending_count()
 
     def _pause_accepting(self, duration_s: float) -> None:
         self._loop.remove_reader(self.socket.fileno())
@@ -114,13 +121,16 @@ class Listener:
 
     def _get_share(self) -> int:
         """Return how many connections this process should accept now."""
-        loads = self._table.list_loads()
-        own_load, loads[self._table.server_index] = loads[self._table.server_index], inf
-        lowest_load, now = min(loads), monotonic()
-        share = lowest_load * (1 + MAX_EXCESS_FRACTION) + MAX_EXCESS_COUNT - own_load
+        loads, own_load, now = self._table.list_loads(), self._get_load(), monotonic()
+        loads[self._table.server_index] = inf
+        if (lowest_load := min(loads)) == inf:
+            return ACCEPT_BATCH_SIZE
+        max_load = min(lowest_load * (1 + MAX_EXCESS_FRACTION) + MAX_EXCESS_COUNT, self.soft_limit)
+        share = max_load - own_load
+        max_deferral_s = MAX_DEFERRAL_S if own_load < self.soft_limit else MAX_LIMITED_DEFERRAL_S
         if share >= 1 or lowest_load != self._deferral[0]:
             self._deferral = -inf if share >= 1 else lowest_load, now
-        elif now - self._deferral[1] > MAX_DEFERRAL_S:
+        elif now - self._deferral[1] > max_deferral_s:
             return ACCEPT_BATCH_SIZE  # that process is paused or busy
         return int(min(max(share, 0), ACCEPT_BATCH_SIZE))
 

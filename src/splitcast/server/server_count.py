@@ -3,7 +3,12 @@
 from collections import deque
 from math import ceil
 
+from splitcast.http.server_table import MAX_SERVER_COUNT
+
 CONNECTIONS_PER_SERVER = 2500
+# A replica's main server also renews the leases. After a stall, the handshakes and the repeated
+# requests of more connections would delay that, and so cause the next stall.
+MAX_REPLICATING_CONNECTIONS = 256
 MIN_CONNECTIONS_PER_SERVER = 8  # another process does not help a few busy clients
 TARGET_CPU_SHARE = 0.5  # of a core, for each process
 SATURATED_CPU_SHARE = 0.85
@@ -14,9 +19,10 @@ MIN_QUIET_S = 120.0  # for which fewer processes must have sufficed
 class ServerCountPolicy:
     """Raises the count at once, and lowers it to the highest need of the last MIN_QUIET_S."""
 
-    def __init__(self, min_count: int, max_count: int) -> None:
+    def __init__(self, min_count: int, max_count: int, is_fixed: bool = False) -> None:
         self.count = min_count
-        self._min_count, self._max_count = min_count, max_count
+        self.has_replicas = False
+        self._min_count, self._max_count, self._is_fixed = min_count, max_count, is_fixed
         self._demand = 0.0  # in processes
         self._needs: deque[tuple[float, int]] = deque()  # with their times; the counts descend
 
@@ -28,14 +34,22 @@ class ServerCountPolicy:
             for share in cpu_shares
         )
         need = ceil(min(self._demand, previous_demand))
-        self._add_need(now, min(need, connection_count // MIN_CONNECTIONS_PER_SERVER))
+        self._add_need(
+            now, min(need, connection_count // MIN_CONNECTIONS_PER_SERVER, self._max_count)
+        )
         self.observe_connections(now, connection_count)
 
     def observe_connections(self, now: float, connection_count: int) -> None:
-        self._add_need(now, ceil(connection_count / CONNECTIONS_PER_SERVER))
+        self._add_need(now, self.compute_need(connection_count))
+
+    def compute_need(self, connection_count: int) -> int:
+        """Return the count for these connections alone. A replica may exceed `max_count` by 1."""
+        need = min(ceil(connection_count / CONNECTIONS_PER_SERVER), self._max_count)
+        is_over_limit = self.has_replicas and connection_count > MAX_REPLICATING_CONNECTIONS
+        return min(need + (is_over_limit and not self._is_fixed), MAX_SERVER_COUNT)
 
     def _add_need(self, now: float, need: int) -> None:
-        need, needs = max(min(need, self._max_count), self._min_count), self._needs
+        need, needs = max(need, self._min_count), self._needs
         while needs and needs[-1][1] <= need:
             needs.pop()
         needs.append((now, need))

@@ -18,7 +18,7 @@ from splitcast.server.api_server import ApiServer
 from splitcast.server.configuration_watcher import MAX_HOLD_S
 from splitcast.server.extra_server_process import ExtraServerProcess
 from splitcast.server.server_count import (
-    CONNECTIONS_PER_SERVER,
+    MAX_REPLICATING_CONNECTIONS,
     ServerCountPolicy,
     count_excess_connections,
 )
@@ -32,6 +32,7 @@ MIN_CHECK_PERIOD_S = 0.25
 MAX_CHECK_PERIOD_S = 1.0  # a longer time may be a pause of the whole site
 BUSY_SHARE = 0.25  # of a core
 MIN_CHECKED_CONNECTIONS = 16  # a site with one process and fewer connections has nothing to check
+MAX_SHED_COUNT = 100  # in each check, of the connections beyond the main server's soft limit
 MAX_SILENCE_S = 10.0  # of an extra server, before it counts as hung
 USAGE_TIMEOUT_S = 0.25
 MIN_RESTART_DELAY_S = 0.05
@@ -63,7 +64,7 @@ class ServerPool:
         site.loader.load_certificate = self._load_certificate
         site.on_reconfigured, site.add_server_counts = self.reload_servers, self.add_server_counts
         max_count = server_count or min(len(os.sched_getaffinity(0)), MAX_SERVER_COUNT)
-        self._policy = ServerCountPolicy(server_count or 1, max_count)
+        self._policy = ServerCountPolicy(server_count or 1, max_count, bool(server_count))
         self._tasks: dict[int, asyncio.Task[None]] = {}  # by server index
         self._processes: dict[int, ExtraServerProcess] = {}  # the same
         self._ended_counters, self._ended_cpu_s = ApiCounters(), 0.0
@@ -147,8 +148,10 @@ class ServerPool:
 
     def _observe_connections(self) -> None:
         """Many clients may connect between two checks, and they would all stay here."""
+        if self._site.has_replicas():  # it never becomes False again
+            self._policy.has_replicas, self._listener.soft_limit = True, MAX_REPLICATING_CONNECTIONS
         if (count := self._table.count_connections()) >= MIN_CHECKED_CONNECTIONS:
-            if count > CONNECTIONS_PER_SERVER * self._policy.count:
+            if self._policy.compute_need(count) > self._policy.count:
                 self._policy.observe_connections(read_monotonic(), count)
                 self._apply_count()
             self._check_servers()
@@ -192,6 +195,9 @@ class ServerPool:
             mean_load = sum(loads.values()) / len(loads)
             if count := count_excess_connections(int(load), mean_load, cpu_shares.get(index, 0)):
                 (self._processes[index] if index else self.api.limiter).shed_connections(count)
+        excess_count = self.api.counters.open_connections - self._listener.soft_limit
+        if excess_count > 0 and loads.keys() - {0}:
+            self.api.limiter.shed_connections(int(min(excess_count, MAX_SHED_COUNT)))
 
     def _apply_count(self) -> None:
         for index in range(1, 0 if self._is_stopping else self._policy.count):
