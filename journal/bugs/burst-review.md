@@ -9,6 +9,10 @@ In the one case whose store was kept, the post's change was created at 04:23:26.
 The probe of that commit reported a missing acknowledgment as 10 s, without polling. The report confirms it: both "acknowledgment to forecast" and "post to forecast"
 were 10.00 s, where a forecast that never moved would give 10 and 15. The probe now prints its cause. The report of the other case was not kept, so that one is unexplained.
 
+A later search for a lost update found none. `experiments/freshness_stress.py` ran 1,329 probes in 220 s beside a feed, at sites of 50, 300 and 900 detectors with an origin every 10 s, on two shared CPUs.
+The slowest reached its forecast 0.70 s after its acknowledgment. That was after the fix of [FC36](bug-fc36-forecast-of-part-of-a-post.md), whose effect lasted only one publication.
+Its sites had 4 hours of history, so it says nothing about a masked probe. That old report cannot tell a stalled disk from a forecast that did not move, so no bug is listed.
+
 ## Kept results
 Two random scripts compared the results with those of a fresh start. `tests/worker/test_kept_results.py` is a small version of the first.
 
