@@ -283,9 +283,9 @@ def test_scattered_change_renders_only_its_detectors(monkeypatch):
     layout, rendered_rows = encoder.encoder.get_layout(DEFAULT_VARIANT), []
     encode_entries = layout._encode_entries
 
-    def observe_rows(index, rows, fields):
-        rendered_rows.extend(rows)
-        encode_entries(index, rows, fields)
+    def observe_rows(index, positions, fields):
+        rendered_rows.extend(np.concatenate(forecast.block_rows)[positions])
+        encode_entries(index, positions, fields)
 
     monkeypatch.setattr(layout, "_encode_entries", observe_rows)
     values, changed_rows = forecast.values.copy(), [int(rows[1]) for rows in forecast.block_rows]

@@ -13,7 +13,7 @@ from operator import attrgetter
 from typing import Any
 
 import numpy as np
-from msgspec import Struct, msgpack
+from msgspec import Raw, Struct, msgpack
 from numpy.typing import NDArray
 
 from splitcast.schema.arrays import Integers
@@ -65,7 +65,14 @@ class Block(Struct, frozen=True, array_like=True):
         return join_arrays([self], name)
 
 
-def join_arrays(blocks: Sequence[Block], name: str) -> NDArray[np.float32] | None:
+class BlockView(Struct, frozen=True, array_like=True):
+    """A `Block` whose flags are still encoded, since they seldom change and have many strings."""
+
+    arrays: dict[str, bytes]
+    flags: Raw  # for `decode_flags`
+
+
+def join_arrays(blocks: Sequence[Block | BlockView], name: str) -> NDArray[np.float32] | None:
     """Return the [detector, horizon] values of `blocks`, which are of one content."""
     if name not in blocks[0].arrays:
         return None
@@ -74,6 +81,8 @@ def join_arrays(blocks: Sequence[Block], name: str) -> NDArray[np.float32] | Non
 
 
 decode_block = msgpack.Decoder(Block).decode
+view_block = msgpack.Decoder(BlockView).decode
+decode_flags = msgpack.Decoder(dict[str, list[str]]).decode
 decode_detector_table = msgpack.Decoder(DetectorTable).decode
 _decode_summary = msgpack.Decoder(Summary).decode
 

@@ -8,8 +8,6 @@ import re
 from html import escape
 from time import gmtime, strftime
 
-import numpy as np
-
 from splitcast.ipc.forecast_content import Content
 from splitcast.ipc.shared_publication import ServedForecast
 from splitcast.schema.quantities import HORIZONS_MIN, METERS_PER_SECOND, Quantity
@@ -72,7 +70,7 @@ class DatexLayout(ResponseLayout):
         super().set_content(content, digest)
         if content.summary.origin != self._origin:  # each entry has its times
             self._origin = content.summary.origin
-            self._discard_rows(np.arange(len(self.entries)))
+            self._discard_entries(list(range(len(self.entries))))
 
     def build_frame(self, forecast: ServedForecast, tags: bytes) -> Frame:
         summary = forecast.content.summary
@@ -92,8 +90,7 @@ class DatexLayout(ResponseLayout):
         )
         return prefix.encode(), b"", b"</d2:payload>\n"
 
-    def _encode_entries(self, index: int, rows: list[int], fields: Fields) -> None:
-        keys, ids = self._detectors.select_rows(rows)
+    def _encode_entries(self, index: int, positions: list[int], fields: Fields) -> None:
         summary = self.content.summary
         spans = dict(zip(HORIZONS_MIN, compute_label_spans(summary.interval_s), strict=True))
         periods = [
@@ -107,12 +104,13 @@ class DatexLayout(ResponseLayout):
             for name in VALUES
             if name in arrays
         }
-        for row, (key, detector_id) in enumerate(zip(keys, ids, strict=True)):
+        for row, position in enumerate(positions):
+            detector_id = self._detectors.ids[position]
             point = self._detectors.coordinates.get(detector_id)
             location = LOCATION.format(
                 POINT.format(*point) if point else "", _escape_text(detector_id)
             )
-            self.entries[key] = "".join(
+            self.entries[position] = "".join(
                 f'{location}<basicData xsi:type="{VALUES[name][0]}">{period}'
                 f"{'' if math.isnan(value) else VALUES[name][1].format(value)}"
                 "</basicData></physicalQuantity>\n"

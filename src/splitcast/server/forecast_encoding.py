@@ -6,7 +6,7 @@ subsets of detectors are not cached, so memory does not depend on the number of 
 
 import json
 import random
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 import orjson
 from msgspec import Struct
@@ -47,7 +47,7 @@ class Selection(Struct, gc=False):
     """The detectors of a query."""
 
     detectors: Detectors  # for which the other fields are valid
-    keys: Collection[bytes] | None  # None for the whole site
+    positions: Sequence[int] | None  # None for the whole site
     blocks: Collection[int]
 
 
@@ -84,13 +84,14 @@ class ForecastEncoder:
         """`detectors` is the percent-encoded list of a query, or None for all."""
         if detectors is None:
             return self._site_selection
-        keys, blocks_by_key = dict.fromkeys(detectors.split(b",")), self.detectors.blocks_by_key
+        keys, positions_by_key = dict.fromkeys(detectors.split(b",")), self.detectors.positions
         try:
-            blocks = set(map(blocks_by_key.__getitem__, keys))
+            positions = tuple(map(positions_by_key.__getitem__, keys))
         except KeyError:
-            keys = resolve_detectors(keys, blocks_by_key)
-            blocks = set(map(blocks_by_key.__getitem__, keys))
-        return Selection(self.detectors, keys, blocks)
+            keys = resolve_detectors(keys, positions_by_key)
+            positions = tuple(map(positions_by_key.__getitem__, keys))
+        blocks = set(map(self.detectors.blocks_by_position.__getitem__, positions))
+        return Selection(self.detectors, positions, blocks)
 
     def get_layout(self, variant: Variant) -> ResponseLayout:
         assert self._content is not None
@@ -104,15 +105,15 @@ class ForecastEncoder:
     def encode_response(
         self, selection: Selection, variant: Variant = DEFAULT_VARIANT
     ) -> bytes | LargeResponse:
-        if selection.keys is None and (response := self._site_responses.get(variant)):
+        if selection.positions is None and (response := self._site_responses.get(variant)):
             return response
         assert self.forecast is not None
         layout = self.get_layout(variant)
-        if selection.keys is None:
+        if selection.positions is None:
             rows: list[bytes] = self.get_site_rows(variant)
         else:
             layout.render_blocks(selection.blocks)
-            rows = layout.encode_rows(selection.keys)
+            rows = layout.encode_rows(selection.positions)
         prefix, separator, suffix = layout.build_frame(self.forecast, self.tags)
         row_bytes = rows.byte_count if isinstance(rows, Rows) else sum(map(len, rows))
         length = len(prefix) + row_bytes + len(separator) * (len(rows) - 1) + len(suffix)
@@ -121,7 +122,7 @@ class ForecastEncoder:
             chunks = generate_chunks(prefix, rows, separator, suffix)
             return LargeResponse(layout.head_template % (length, b""), chunks)
         response = layout.head_template % (length, prefix + separator.join(rows) + suffix)
-        if selection.keys is None:
+        if selection.positions is None:
             self._site_responses[variant] = response
         return response
 
@@ -157,7 +158,7 @@ class ForecastEncoder:
         }
 
     def _create_layout(self, variant: Variant) -> ResponseLayout:
-        detector_count = len(self.detectors.keys)
+        detector_count = len(self.detectors.ids)
         fitting_count = max(MAX_CACHED_ENTRIES // detector_count, MIN_CACHED_VARIANTS)
         max_datex_count = max(MAX_CACHED_DATEX_ENTRIES // detector_count, 1)
         candidates = [each for each in self._layouts if each.format == variant.format == "datex2"]

@@ -17,7 +17,7 @@ from splitcast.schema import forecast_schema
 from splitcast.schema.forecast_query import DEFAULT_VARIANT, parse_forecast_query
 from splitcast.server.backend import ServingBackend
 from splitcast.server.forecast_encoding import ForecastEncoder, Selection, encode_not_modified
-from splitcast.server.forecast_formats import JsonLayout, ResponseLayout
+from splitcast.server.forecast_formats import JsonLayout, ResponseLayout, build_selector
 from splitcast.server.forecast_stream import UNAVAILABLE, EventStream
 
 UNAVAILABLE_RESPONSE_TTL_S = 0.25  # its cause comes from the status, which is costly to build
@@ -151,6 +151,7 @@ class _StreamQuery:
         "_detectors",
         "_flags",
         "_select_blocks",
+        "_select_entries",
         "_selection",
         "_service",
         "_unavailable_response",
@@ -183,22 +184,22 @@ class _StreamQuery:
             return self._unavailable_response.partition(b"\r\n\r\n")[2]
         encoder, selection = self._service.encoder, self._selection
         assert selection is not None
-        if selection.keys is None:
+        if selection.positions is None:
             return encoder.tags + b"".join(encoder.get_site_rows(self._variant))
         layout = encoder.get_layout(self._variant)
         assert isinstance(layout, JsonLayout)
         layout.render_blocks(selection.blocks)
         if (block_flags := self._select_blocks(layout.block_flags)) != self._block_flags:
-            self._flags = layout.encode_flags(selection.keys)
+            self._flags = layout.encode_flags(selection.positions)
         self._block_flags = block_flags  # the next comparison is then by identity
-        return encoder.tags + b"".join(layout.encode_rows(selection.keys, self._flags))
+        return encoder.tags + layout.encode_text(self._select_entries, self._flags)
 
     def _select_detectors(self, encoder: ForecastEncoder) -> Selection:
-        """Use the layout's own key objects, which all streams share and which compare at once."""
         selection = encoder.select_detectors(self._detectors)
-        detectors, keys, blocks = selection.detectors, selection.keys, selection.blocks
-        shared_keys = keys and tuple(map(detectors.get_shared_key, keys))
-        self._selection = Selection(detectors, shared_keys, tuple(blocks))
+        detectors, positions, blocks = selection.detectors, selection.positions, selection.blocks
+        self._selection = Selection(detectors, positions, tuple(blocks))
+        if positions:
+            self._select_entries = build_selector(positions)
         self._select_blocks = itemgetter(*blocks)
         self._block_flags = None
         return self._selection

@@ -3,15 +3,19 @@
 A layout holds one encoded entry per detector and none of the steps, so a response for any subset
 only joins entries. An entry is stale once its detector's values or its block's flags have changed.
 A block's stale entries are rendered when a request needs that block.
+
+Entries are in the order of the blocks. A block's detectors are scattered over the site's order, in
+which rendering a hub would miss the CPU's caches several times for each entry.
 """
 
 import csv
 import io
 from abc import ABC, abstractmethod
-from collections.abc import Collection, Iterable, Sequence
-from itertools import compress, count, repeat
-from operator import add, itemgetter, ne
+from collections.abc import Callable, Iterable, Sequence
+from itertools import compress, count
+from operator import itemgetter, ne
 from time import gmtime, strftime
+from typing import cast
 from urllib.parse import quote
 
 import numpy as np
@@ -22,21 +26,24 @@ from xxhash import xxh3_64_intdigest
 from splitcast.http.large_response import CHUNK_BYTES
 from splitcast.http.responses import JSON_CONTENT_TYPE, build_response_template
 from splitcast.ipc.forecast_content import (
-    Block,
+    BlockView,
     Content,
-    decode_block,
     decode_detector_table,
+    decode_flags,
     join_arrays,
+    view_block,
 )
 from splitcast.ipc.shared_publication import ServedForecast
 from splitcast.region.manifest import Manifest
 from splitcast.region.table import escape_formula
-from splitcast.schema.arrays import Integers
 from splitcast.schema.forecast import get_decimal_count
 from splitcast.schema.forecast_query import Variant
 from splitcast.schema.forecast_schema import INCLUDED_FIELDS
 from splitcast.schema.quantities import HORIZONS_MIN, Quantity
 
+MAX_JOINED_COUNT = 256  # of the entries in one string; more are joined in chunks
+
+SelectEntries = Callable[[list[bytes]], Sequence[bytes]]
 Fields = dict[str, NDArray[np.float32]]
 Flags = dict[str, list[str]]  # detector ids by flag
 Frame = tuple[bytes, bytes, bytes]  # a body is `prefix + separator.join(rows) + suffix`
@@ -44,7 +51,10 @@ _DetectorFlags = tuple[str, list[str]]  # an id and its flags
 
 
 class Detectors:
-    """A content's detectors by block. A detector's key is its percent-encoded id."""
+    """A content's detectors by position, which is their index in the concatenated blocks.
+
+    A detector's key is its percent-encoded id.
+    """
 
     def __init__(self, manifest: Manifest, encoded_table: bytes) -> None:
         table = decode_detector_table(encoded_table)
@@ -52,31 +62,18 @@ class Detectors:
         self.unit = manifest.parameters.unit
         self.speed_unit = manifest.parameters.get_speed_unit()
         self.coordinates = manifest.coordinates
-        self._labels = _list_labels(manifest, table.ids)
+        self._site_ids, self._labels = table.ids, _list_labels(manifest, table.ids)
         self.digest = xxh3_64_intdigest(encoded_table + orjson.dumps(self._labels))
-        self.ids, self.keys = table.ids, _encode_keys(table.ids)
-        self.block_rows: list[Integers] = [rows.astype(int) for rows in table.list_block_rows()]
-        self.blocks_by_row = np.empty(len(table.ids), int)
-        for index, rows in enumerate(self.block_rows):
-            self.blocks_by_row[rows] = index
-        self.block_keys: list[list[bytes]] = [
-            [self.keys[row] for row in rows.tolist()] for rows in self.block_rows
-        ]
-        self.blocks_by_key: dict[bytes, int] = dict(
-            zip(self.keys, self.blocks_by_row.tolist(), strict=True)
-        )
+        rows = np.concatenate(block_rows := table.list_block_rows())
+        sizes = list(map(len, block_rows))
+        self.ids = list(map(table.ids.__getitem__, rows.tolist()))
+        self.positions = dict(zip(_encode_keys(self.ids), count(), strict=False))  # by key
+        self.site_positions: list[int] = np.argsort(rows).tolist()  # in the site's order
+        self.block_positions = np.split(np.arange(len(rows)), np.cumsum(sizes[:-1], dtype=int))
+        self.blocks_by_position: list[int] = np.repeat(np.arange(len(sizes)), sizes).tolist()
 
     def has_same_labels(self, manifest: Manifest) -> bool:
-        return _list_labels(manifest, self.ids) == self._labels
-
-    def select_rows(self, rows: list[int]) -> tuple[list[bytes], list[str]]:
-        """Return their keys and their ids."""
-        return [self.keys[row] for row in rows], [self.ids[row] for row in rows]
-
-    def get_shared_key(self, key: bytes) -> bytes:
-        """Return the object in `keys` that equals `key`."""
-        keys = self.block_keys[self.blocks_by_key[key]]
-        return keys[keys.index(key)]
+        return _list_labels(manifest, self._site_ids) == self._labels
 
 
 class ResponseLayout(ABC):
@@ -87,15 +84,16 @@ class ResponseLayout(ABC):
     head_template: bytes  # its arguments are the body's length and the body
 
     def __init__(self, detectors: Detectors, variant: Variant) -> None:
-        self.entries = dict.fromkeys(detectors.keys, b"")  # in the site's order
-        block_count = len(detectors.block_rows)
+        self.entries = [b""] * len(detectors.ids)  # by position
+        block_count = len(detectors.block_positions)
         self.stale_blocks = set(range(block_count))  # that have a stale entry
         self.block_flags: list[Flags] = [{} for _ in range(block_count)]
+        self._encoded_flags = [b""] * block_count
         self._detectors, self._variant = detectors, variant
         self._variant_name = repr(variant).encode()
         self._blocks: Sequence[bytes] = [b""] * block_count
         self._fields: Fields = {}  # of the whole site
-        self._is_stale = np.ones(len(detectors.keys), np.bool_)  # by row
+        self._is_stale = np.ones(len(detectors.ids), np.bool_)
         self._speed_unit = (
             {"speed_unit": detectors.speed_unit} if "speed" in variant.include else {}
         )
@@ -124,16 +122,16 @@ class ResponseLayout(ABC):
                 self.render_block(index)
 
     def render_block(self, index: int) -> None:
-        rows = self._detectors.block_rows[index]
-        rows = rows[self._is_stale[rows]]
-        fields = {name: values.take(rows, 0) for name, values in self._fields.items()}
-        self._encode_entries(index, rows.tolist(), fields)
-        self._is_stale[rows] = False
+        positions = self._detectors.block_positions[index]
+        positions = positions[self._is_stale[positions]]
+        fields = {name: values.take(positions, 0) for name, values in self._fields.items()}
+        self._encode_entries(index, positions.tolist(), fields)
+        self._is_stale[positions] = False
         self.stale_blocks.remove(index)
 
-    def encode_rows(self, keys: Collection[bytes] | None) -> list[bytes]:
-        """Return the part of the body that does not depend on the steps. None selects all keys."""
-        return list(_select_entries(self.entries, keys))
+    def encode_rows(self, positions: Sequence[int] | None) -> list[bytes]:
+        """Return the part of the body that does not depend on the steps. None selects the site."""
+        return list(build_selector(positions or self._detectors.site_positions)(self.entries))
 
     @abstractmethod
     def build_frame(self, forecast: ServedForecast, tags: bytes) -> Frame:
@@ -141,30 +139,33 @@ class ResponseLayout(ABC):
 
     def _read_blocks(self, indexes: list[int]) -> None:
         """Compare all blocks in one pass, since a post changes a few detectors in most of them."""
-        blocks = [decode_block(self._blocks[index]) for index in indexes]
-        block_rows, is_changed = self._detectors.block_rows, np.zeros_like(self._is_stale)
-        rows = np.concatenate([block_rows[index] for index in indexes])
+        blocks = [view_block(self._blocks[index]) for index in indexes]
+        block_positions, is_changed = self._detectors.block_positions, np.zeros_like(self._is_stale)
+        positions = np.concatenate([block_positions[index] for index in indexes])
         fields = _select_fields(blocks, self.content.summary.target, self._variant)
         for name, values in fields.items():
             if name not in self._fields:
                 self._fields[name] = np.zeros((len(is_changed), values.shape[1]), np.float32)
             # The bits are compared, because NaN differs from itself.
-            differs = self._fields[name].take(rows, 0).view(np.uint32) != values.view(np.uint32)
-            changed_indexes = np.flatnonzero(differs) // values.shape[1]
-            self._fields[name][rows[changed_indexes]] = values.take(changed_indexes, 0)
-            is_changed[rows[changed_indexes]] = True
+            previous = self._fields[name].take(positions, 0)
+            changed_indexes = np.flatnonzero(previous.view(np.uint32) != values.view(np.uint32))
+            changed_indexes //= values.shape[1]
+            self._fields[name][positions[changed_indexes]] = values.take(changed_indexes, 0)
+            is_changed[positions[changed_indexes]] = True
         for index, block in zip(indexes, blocks, strict=True):
-            if block.flags != self.block_flags[index]:
-                self.block_flags[index], is_changed[block_rows[index]] = block.flags, True
-        self._discard_rows(np.flatnonzero(is_changed & ~self._is_stale))
+            if (encoded_flags := bytes(block.flags)) != self._encoded_flags[index]:
+                self._encoded_flags[index], flags = encoded_flags, decode_flags(encoded_flags)
+                if list(flags.items()) != list(self.block_flags[index].items()):
+                    self.block_flags[index], is_changed[block_positions[index]] = flags, True
+        self._discard_entries(np.flatnonzero(is_changed & ~self._is_stale).tolist())
 
-    def _discard_rows(self, rows: Integers) -> None:
-        self._is_stale[rows] = True
-        self.stale_blocks.update(self._detectors.blocks_by_row[rows].tolist())
+    def _discard_entries(self, positions: list[int]) -> None:
+        self._is_stale[positions] = True
+        self.stale_blocks.update(map(self._detectors.blocks_by_position.__getitem__, positions))
 
     @abstractmethod
-    def _encode_entries(self, index: int, rows: list[int], fields: Fields) -> None:
-        """Update `entries` for `rows` of the site, which are in block `index` and have `fields`."""
+    def _encode_entries(self, index: int, positions: list[int], fields: Fields) -> None:
+        """Update `entries` at `positions`, which are in block `index` and have `fields`."""
 
 
 class JsonLayout(ResponseLayout):
@@ -175,73 +176,87 @@ class JsonLayout(ResponseLayout):
     def __init__(self, detectors: Detectors, variant: Variant) -> None:
         super().__init__(detectors, variant)
         # The entries that a response can use as they are: None if stale, or if there is a flag.
-        self.plain_entries: dict[bytes, bytes | None] = dict.fromkeys(detectors.keys)
-        self._included: dict[bytes, dict[bytes, bytes]] = {}  # entries by field name
-        self._flags: dict[bytes, _DetectorFlags | None] = dict.fromkeys(detectors.keys)
+        self.plain_entries: list[bytes | None] = [None] * len(self.entries)
+        self._included: dict[bytes, list[bytes]] = {}  # entries by field name
+        self._flags: list[_DetectorFlags | None] = [None] * len(self.entries)
         self._has_flags = False
         self._site_flags = b""  # encoded; empty if it is outdated
-        self._prefixes = [b"],%b:[" % orjson.dumps(each) for each in detectors.ids]  # by row
+        self._prefixes = [b""] * len(self.entries)  # of the blocks that have been rendered
         self._rendered_flags = self.block_flags.copy()  # those that `_flags` has
 
-    def encode_rows(self, keys: Collection[bytes] | None, flags: bytes = b"") -> list[bytes]:
-        """A caller that has kept the result of `encode_flags` may pass it."""
-        if keys is None:
-            flags = self._site_flags = self._site_flags or _encode_flags(self._flags.values())
-        elif not flags:
-            flags = self.encode_flags(keys) if self._has_flags else b"{}"
-        text = b'%b"detector_flags":%b,"forecasts":{%b]}' % (
-            self.context,
-            flags,
-            b"".join(_select_entries(self.entries, keys))[2:],
-        )
-        texts = [text]
-        for name, entries in self._included.items():
-            texts.append(b',"%b":{%b]}' % (name, b"".join(_select_entries(entries, keys))[2:]))
-        if len(text) > CHUNK_BYTES:
-            texts = [
-                each[start : start + CHUNK_BYTES]
-                for each in texts
-                for start in range(0, len(each), CHUNK_BYTES)
-            ]
-        texts.append(b"}")
+    def encode_rows(self, positions: Sequence[int] | None) -> list[bytes]:
+        if positions is None:
+            positions = self._detectors.site_positions
+            flags = self._site_flags = self._site_flags or self.encode_flags(positions)
+        else:
+            flags = self.encode_flags(positions) if self._has_flags else b"{}"
+        if len(positions) <= MAX_JOINED_COUNT:
+            return [self.encode_text(build_selector(positions), flags)]
+        head = b'%b"detector_flags":%b' % (self.context, flags)
+        texts = [head[start : start + CHUNK_BYTES] for start in range(0, len(head), CHUNK_BYTES)]
+        for name, entries in ({b"forecasts": self.entries} | self._included).items():
+            step = max(CHUNK_BYTES // len(entries[positions[0]]), 1)
+            first, *others = (
+                b"".join(build_selector(positions[start : start + step])(entries))
+                for start in range(0, len(positions), step)
+            )
+            texts += b',"%b":{%b' % (name, first[2:]), *others
+            texts[-1] += b"]}"
+        texts[-1] += b"}"
         return texts
+
+    def encode_text(self, select_entries: SelectEntries, flags: bytes) -> bytes:
+        """Like `encode_rows` for a few detectors. `flags` is the result of `encode_flags`."""
+        text = b"".join(select_entries(self.entries))[2:]
+        for name, entries in self._included.items():
+            text = b'%b]},"%b":{%b' % (text, name, b"".join(select_entries(entries))[2:])
+        return b'%b"detector_flags":%b,"forecasts":{%b]}}' % (self.context, flags, text)
 
     def build_frame(self, forecast: ServedForecast, tags: bytes) -> Frame:
         return tags, b"", b""
 
-    def get_entry(self, key: bytes) -> bytes:
-        if (index := self._detectors.blocks_by_key[key]) in self.stale_blocks:
+    def get_entry(self, position: int) -> bytes:
+        if (index := self._detectors.blocks_by_position[position]) in self.stale_blocks:
             self.render_block(index)
-        return self.entries[key]
+        return self.entries[position]
 
-    def encode_flags(self, keys: Iterable[bytes]) -> bytes:
-        return _encode_flags(map(self._flags.__getitem__, keys))
+    def encode_flags(self, positions: Iterable[int]) -> bytes:
+        ids_by_flag: dict[str, list[str]] = {}
+        for position in positions:
+            if detector := self._flags[position]:
+                for flag in detector[1]:
+                    ids_by_flag.setdefault(flag, []).append(detector[0])
+        return orjson.dumps(ids_by_flag)
 
-    def _discard_rows(self, rows: Integers) -> None:
-        super()._discard_rows(rows)
-        keys = map(self._detectors.keys.__getitem__, rows.tolist())
-        self.plain_entries.update(zip(keys, repeat(None), strict=False))
+    def _discard_entries(self, positions: list[int]) -> None:
+        super()._discard_entries(positions)
+        for position in positions:
+            self.plain_entries[position] = None
 
-    def _encode_entries(self, index: int, rows: list[int], fields: Fields) -> None:
-        keys = [self._detectors.keys[row] for row in rows]
+    def _encode_entries(self, index: int, positions: list[int], fields: Fields) -> None:
+        ids, prefixes, detector_flags = self._detectors.ids, self._prefixes, self._flags
+        if not prefixes[positions[0]]:
+            for position in positions:  # all of the block
+                prefixes[position] = b"],%b:[" % orjson.dumps(ids[position])
         if (flags := self.block_flags[index]) is not self._rendered_flags[index]:
             flags_by_id = _group_flags(flags)
-            for key, row in zip(keys, rows, strict=True):  # all of the block
-                names = flags_by_id.get(detector_id := self._detectors.ids[row])
-                self._flags[key] = (detector_id, names) if names else None
+            for position in positions:  # all of the block
+                names = flags_by_id.get(ids[position])
+                detector_flags[position] = (ids[position], names) if names else None
             self._rendered_flags[index] = flags
             self._site_flags, self._has_flags = b"", any(self.block_flags)
-        prefixes = [self._prefixes[row] for row in rows]
         for name, values in fields.items():
-            entries = zip(keys, map(add, prefixes, _format_rows(values)), strict=True)
+            rows = zip(positions, _format_rows(values), strict=True)
             if name == "forecast":
-                for key, entry in entries:
-                    self.entries[key] = entry
-                    self.plain_entries[key] = None if self._flags[key] else entry
+                entries, plain_entries = self.entries, self.plain_entries
+                for position, row in rows:
+                    entries[position] = entry = prefixes[position] + row
+                    plain_entries[position] = None if detector_flags[position] else entry
             else:
                 if (included := self._included.get(name.encode())) is None:
-                    included = self._included[name.encode()] = self.entries.copy()  # for its order
-                included.update(entries)
+                    included = self._included[name.encode()] = [b""] * len(ids)
+                for position, row in rows:
+                    included[position] = prefixes[position] + row
 
 
 class CsvLayout(ResponseLayout):
@@ -267,15 +282,15 @@ class CsvLayout(ResponseLayout):
         row_end = b",%b\r\n" % _join_cells(cells)
         return self._header, row_end, row_end
 
-    def _encode_entries(self, index: int, rows: list[int], fields: Fields) -> None:
-        keys, ids = self._detectors.select_rows(rows)
+    def _encode_entries(self, index: int, positions: list[int], fields: Fields) -> None:
         flags = _group_flags(self.block_flags[index])
         names, values = _build_table(fields, self._variant)
         columns = ["detector_id", "flags", *names, *self._TAG_COLUMNS, *self._speed_unit]
         self._header = b"%b\r\n" % _join_cells(columns)
-        for key, detector_id, row in zip(keys, ids, _format_rows(values), strict=True):
+        for position, row in zip(positions, _format_rows(values), strict=True):
+            detector_id = self._detectors.ids[position]
             cells = _join_cells([detector_id, " ".join(flags.get(detector_id, ()))])
-            self.entries[key] = b"%b,%b" % (cells, row.replace(b"null", b""))
+            self.entries[position] = b"%b,%b" % (cells, row.replace(b"null", b""))
 
 
 class GeoJsonLayout(ResponseLayout):
@@ -286,12 +301,12 @@ class GeoJsonLayout(ResponseLayout):
     def build_frame(self, forecast: ServedForecast, tags: bytes) -> Frame:
         return tags + self.context + b'"type":"FeatureCollection","features":[', b",", b"]}"
 
-    def _encode_entries(self, index: int, rows: list[int], fields: Fields) -> None:
-        keys, ids = self._detectors.select_rows(rows)
+    def _encode_entries(self, index: int, positions: list[int], fields: Fields) -> None:
         flags = _group_flags(self.block_flags[index])
         names, values = _build_table(fields, self._variant)
         values_template = "".join(f',"{name}":%b' for name in names).encode() + b"}}"
-        for key, detector_id, row in zip(keys, ids, _format_rows(values), strict=True):
+        for position, row in zip(positions, _format_rows(values), strict=True):
+            detector_id = self._detectors.ids[position]
             point = self._detectors.coordinates.get(detector_id)
             feature = {
                 "type": "Feature",
@@ -300,7 +315,7 @@ class GeoJsonLayout(ResponseLayout):
                 "properties": {"detector_id": detector_id, "flags": flags.get(detector_id, ())},
             }
             properties = values_template % tuple(row.split(b","))
-            self.entries[key] = orjson.dumps(feature)[:-2] + properties
+            self.entries[position] = orjson.dumps(feature)[:-2] + properties
 
 
 def _encode_keys(detector_ids: Sequence[str]) -> list[bytes]:
@@ -314,10 +329,10 @@ def _list_labels(manifest: Manifest, detector_ids: Iterable[str]) -> list[object
     return [*units, *map(manifest.coordinates.get, detector_ids)]
 
 
-def _select_entries(entries: dict[bytes, bytes], keys: Collection[bytes] | None) -> Iterable[bytes]:
-    if keys is None:
-        return entries.values()
-    return itemgetter(*keys)(entries) if len(keys) > 1 else map(entries.__getitem__, keys)
+def build_selector(positions: Sequence[int]) -> SelectEntries:
+    if len(positions) == 1:
+        return itemgetter(slice(positions[0], positions[0] + 1))
+    return cast(SelectEntries, itemgetter(*positions))
 
 
 def _group_flags(ids_by_flag: Flags) -> dict[str, list[str]]:
@@ -329,19 +344,11 @@ def _group_flags(ids_by_flag: Flags) -> dict[str, list[str]]:
     return flags_by_id
 
 
-def _encode_flags(detectors: Iterable[_DetectorFlags | None]) -> bytes:
-    ids_by_flag: dict[str, list[str]] = {}
-    for detector_id, flags in filter(None, detectors):
-        for flag in flags:
-            ids_by_flag.setdefault(flag, []).append(detector_id)
-    return orjson.dumps(ids_by_flag)
-
-
 def _format_time(timestamp: int | None) -> str | None:
     return None if timestamp is None else strftime("%Y-%m-%dT%H:%M:%SZ", gmtime(timestamp))
 
 
-def _select_fields(blocks: list[Block], target: Quantity, variant: Variant) -> Fields:
+def _select_fields(blocks: list[BlockView], target: Quantity, variant: Variant) -> Fields:
     """Return the rounded [detector, horizon] values of the forecast and of each included field."""
     forecast = join_arrays(blocks, "values")
     assert forecast is not None

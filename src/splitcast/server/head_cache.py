@@ -45,6 +45,7 @@ class Head:
         "_known_tags",
         "_layout",
         "_parts",
+        "_positions",
         "_response_headers",
         "_site_request",
         "_site_response",
@@ -88,16 +89,16 @@ class Head:
             end = self._suffix_start
             if data[end:] == self._suffix and data[:27] == b"GET /v1/forecast?detectors=":
                 keys, text = data[27:end].split(b",", MAX_SUBSET_SIZE), b"]}}"
-                other_keys: tuple[bytes, ...] = ()  # those that are stale or have a flag
+                others: tuple[int, ...] = ()  # the positions that are stale or have a flag
                 try:  # any other query than a list of percent-encoded ids fails a lookup
                     while 0 < len(keys) <= MAX_SUBSET_SIZE:
                         if (key := keys.pop()) in keys:
                             continue
-                        if (entry := self._entries[key]) is None:
-                            entry, other_keys = self._layout.get_entry(key), (key, *other_keys)
+                        if (entry := self._entries[position := self._positions[key]]) is None:
+                            entry, others = self._layout.get_entry(position), (position, *others)
                         text = entry + text
                         if len(keys) == 0:
-                            flags = self._layout.encode_flags(other_keys) if other_keys else b"{}"
+                            flags = self._layout.encode_flags(others) if others else b"{}"
                             text = flags + b',"forecasts":{' + text[2:]
                             length = _NUMBERS[self._fixed_length + len(text)]
                             self._counters.cached_request_count += 1
@@ -143,6 +144,7 @@ class Head:
         layout = encoder.get_layout(DEFAULT_VARIANT)
         assert isinstance(layout, JsonLayout)
         self._layout, self._entries = layout, layout.plain_entries
+        self._positions = encoder.detectors.positions
         status_line, _, rest = layout.head_template.partition(b"\r\n")
         headers, _, after_length = rest.removesuffix(b"%b").partition(b"%d")
         self._site_request, site_tail = b"", b""
