@@ -1,14 +1,18 @@
 """A change of more blocks than one publication refreshes stalls no step, and mixes no origins."""
 
+import random
+
 import numpy as np
 import pytest
 
 from splitcast.engine import publisher
 from splitcast.history.site_history import SiteHistory
 from splitcast.model.block_network import BlockNetwork
+from splitcast.model.site_model import SiteModel
+from splitcast.protocol.messages import EMBEDDING_SIZE, LIVE_ROW_COUNT, MAX_STALENESS
 from splitcast.simulation.traffic import generate_site_readings
 from tests.support import engine
-from tests.support.engine import START_WALL, EngineDriver
+from tests.support.engine import FIRST, START_WALL, EngineDriver
 
 BLOCK_COUNT, BLOCK_LIMIT = 6, 2
 
@@ -114,3 +118,121 @@ def test_deferred_blocks_are_screened_in_turn_between_steps(driver):
             driver.engine.run_steps(driver.now)
         screened_counts += [block.deferred is None for block in history.blocks]
     assert screened_counts.tolist() == [1] * BLOCK_COUNT
+
+
+def get_served_forecast(driver):
+    """Return what the worker's loop publishes."""
+    now = driver.now
+    return driver.engine.publisher.get_forecast(now.monotonic, now.wall, keeps_readings=True)
+
+
+def run_idle_work(driver):
+    while driver.engine.run_idle_work(driver.now):
+        pass
+
+
+def run_due_step(driver):
+    """Run the next step, without leaving any time for idle work."""
+    engine, pending = driver.engine, None
+    while not pending:
+        driver.advance_time(max(engine.get_due_time() - driver.now.monotonic, 0))
+        pending = engine.run_steps(driver.now)
+    engine.confirm_steps(driver.now)
+    driver.take_frames()
+    engine.publish_step()
+    return pending
+
+
+def test_step_and_renewal_leave_new_readings_to_the_idle_work(driver, read_origins):
+    driver.add_readings(START_WALL - 600, START_WALL)
+    run_due_step(driver)
+    driver.engine.renew_inputs(driver.now)
+    assert get_served_forecast(driver).latest_reading == START_WALL - 660
+    assert not read_origins
+    run_idle_work(driver)
+    assert get_served_forecast(driver).latest_reading == START_WALL - 60
+
+
+def test_steps_follow_new_readings_if_no_time_is_left_between_them(driver):
+    driver.add_readings(START_WALL - 600, START_WALL)
+    for _ in range((publisher.MAX_KEPT_COUNT + 1) * BLOCK_COUNT // BLOCK_LIMIT):
+        run_due_step(driver)
+    assert get_served_forecast(driver).latest_reading == START_WALL - 60
+
+
+def test_step_does_not_take_back_the_readings_that_were_served_during_its_commit(driver):
+    while not driver.begin_step():
+        pass
+    timestamp, detector_id = START_WALL - 60, driver.history.detector_ids[0]
+    readings = generate_site_readings(driver.manifest, "s000", timestamp, START_WALL)
+    driver.history.get_block(detector_id).add_readings(readings)
+    assert driver.get_forecast().latest_reading == timestamp
+    driver.engine.confirm_steps(driver.now)
+    driver.engine.publish_step()
+    assert get_served_forecast(driver).latest_reading == timestamp
+
+
+def test_early_renewal_lets_inputs_of_every_other_step_outlast_a_pause(driver):
+    """The neighbor's frames arrive as late as its phase allows."""
+    engine, slacks_s = driver.engine, []
+    for _ in range(8):
+        run_due_step(driver)
+        run_idle_work(driver)
+        driver.advance_time(0.3)
+        if driver.step % 2:
+            driver.deliver_live_embedding(FIRST, driver.step)
+        if engine.get_due_time() < driver.now.monotonic + 0.19:
+            driver.advance_time(max(engine.get_due_time() - driver.now.monotonic, 0))
+            slacks_s.append(engine.publisher.get_expiry_time() - driver.now.monotonic)
+            assert not engine.run_steps(driver.now)
+    assert len(slacks_s) >= 3
+    assert min(slacks_s) > 0.4
+
+
+def test_pause_costs_a_large_site_no_update(driver):
+    driver.run_steps(40)
+    before = driver.engine.checkpoint
+    driver.advance_time(1.6)
+    assert len(run_due_step(driver)) == MAX_STALENESS
+    driver.run_steps(4)
+    after = driver.engine.checkpoint
+    assert after.update_count - before.update_count == after.step - before.step
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_any_order_of_work_serves_fresh_inputs_and_ends_in_the_exact_forecast(driver, seed):
+    generator, engine, end = random.Random(seed), driver.engine, START_WALL - 600
+    served = get_served_forecast(driver)
+    for _ in range(150):
+        action = generator.choice(["step", "idle", "idle", "post", "frame", "renewal", "pause"])
+        if action == "step":
+            run_due_step(driver)
+        elif action == "idle":
+            engine.run_idle_work(driver.now)
+        elif action == "post" and end < START_WALL:
+            driver.add_readings(end, end := end + 60)
+        elif action == "frame":
+            driver.deliver_live_embedding(FIRST, driver.step, served.origin)
+        elif action == "renewal":
+            engine.renew_inputs(driver.now)
+        elif action == "pause":
+            driver.advance_time(generator.choice([0.1, 0.4, 9]))
+        previous, served = served, get_served_forecast(driver)
+        for name in ("step", "origin", "latest_reading"):
+            assert getattr(served, name) >= getattr(previous, name)
+        clock_step = engine.clock.get_step(driver.now.monotonic)
+        assert all(clock_step - x <= MAX_STALENESS for x in served.neighbor_steps.values())
+    driver.advance_time(10)
+    for _ in range(3):
+        run_due_step(driver)
+        run_idle_work(driver)
+    served = get_served_forecast(driver)
+    assert served.latest_reading == end - 60
+    partition = tuple(block.detector_ids for block in driver.history.blocks)
+    restored = SiteModel(driver.manifest, "s000", engine.options.model, partition)
+    restored.load_state(engine.model.get_state())
+    forecaster = restored.create_forecaster()
+    encoding = forecaster.encode_live(driver.history, served.origin)
+    embeddings = np.zeros((len(engine.neighbors), LIVE_ROW_COUNT, EMBEDDING_SIZE), np.float32)
+    expected = forecaster.predict(encoding, embeddings, np.zeros(len(embeddings), bool))
+    np.testing.assert_array_equal(served.values, expected.values)

@@ -176,3 +176,14 @@ def test_large_site_sends_a_gradient_that_missed_its_frame_before_an_embedding(l
     frames = run_step(leaf, window)
     assert [item.kind for item in frames[FIRST].messages] == [RENEWAL, GRADIENT]
     assert [item.kind for item in frames[SECOND].messages] == [RENEWAL]
+
+
+def test_large_site_sends_its_only_gradient_while_live_embeddings_take_all_bytes(leaf):
+    outbox, step = leaf.exchange.outbox, leaf.step + 1
+    for edge in outbox.edges.values():
+        edge.reset_connection()  # so each is due, with its live embedding
+    edge = outbox.edges[SECOND]
+    edge.gradients, edge.untrained_step = [create_message(GRADIENT, step, 0)], step - 1
+    outbox.select_frames(step, [FIRST, SECOND], (500, 0, 0), lambda entry: b"")
+    assert [*outbox.frames] == [SECOND]
+    assert [item.kind for item in outbox.frames[SECOND].messages] == [LIVE, GRADIENT]

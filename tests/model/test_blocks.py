@@ -289,3 +289,31 @@ def test_model_with_other_links_equals_a_new_one(region):
     expected = restore_model(changed, history, model.get_state())
     assert model._network.layout.blocks == expected._network.layout.blocks
     assert_array_equal(*(x.encode_batch(history, 0, NOON).embeddings for x in (model, expected)))
+
+
+def test_late_site_still_prepares_the_batches_of_the_turns_that_it_has_not_missed(region):
+    model, start = region.models["hub"], 2 * SET_LENGTH
+    train_hub(region, [start - 1])
+    for step in range(start, start + 3 * SET_LENGTH + 2 * CYCLE_LENGTH):
+        model.prepare_batches(step, 0)
+    model.prepare_batches(step)
+    last_index = len(region.histories["hub"].blocks) - 2
+    cached = model._batches._batches
+    numbers = sorted(cached)[:CYCLE_LENGTH]
+    assert all(last_index in cached[number].blocks for number in numbers)
+    assert 0 not in cached[numbers[-1]].blocks
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_forecast_after_any_changes_of_neighbors_equals_a_new_one(region, seed):
+    model, history = region.models["hub"], region.histories["hub"]
+    generator = np.random.default_rng(seed)
+    embeddings, mask = create_embeddings(), np.ones(LEAF_COUNT, bool)
+    for _ in range(12):
+        embeddings, mask = embeddings.copy(), mask.copy()
+        embeddings[generator.integers(LEAF_COUNT), :, :8] *= 0.5
+        mask[generator.integers(LEAF_COUNT)] ^= True
+        _, prediction = predict_hub(model, history, embeddings=embeddings, mask=mask)
+    restored = restore_model(region.manifest, history, model.get_state())
+    _, expected = predict_hub(restored, history, embeddings=embeddings, mask=mask)
+    assert_array_equal(prediction.values, expected.values)

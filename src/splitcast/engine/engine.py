@@ -137,6 +137,8 @@ class Engine:
             self.clock,
             now,
         )
+        if self.publisher.is_large:  # its frames leave long after its step has begun
+            exchange.phase = 0.0
         exchange.on_discard = self._remove_from_forecast
         self.neighbors, self.recovery = exchange.neighbors, exchange.recovery
         self._configure_exchange()
@@ -151,7 +153,7 @@ class Engine:
             or saved_state == SavedState(Provenance.SAVED)  # lost, and then `site force-recovery`
         )
         self._has_uncounted_removal = parameters.replay and self._was_lost_or_restored
-        self.shedder = UpdateShedder()
+        self.shedder = UpdateShedder(self.publisher.is_large)
         self.loss: float | None = None
         self.commit_error: str | None = None
 
@@ -210,24 +212,39 @@ class Engine:
 
     def get_next_step_time(self) -> float:
         """Return the monotonic time of the next `run_steps`. A received frame may lower it."""
-        return 0.0 if self._has_idle_work() else self._get_due_time()
+        return 0.0 if self._has_idle_work() else self.get_due_time()
+
+    def get_due_time(self) -> float:
+        """Return the monotonic time of the next step, renewal or poll of the recovery."""
+        slot_time = self.clock.get_step_time(self._last_slot + 1, self.exchange.phase)
+        renewal_time = self.publisher.get_renewal_time()
+        return min(slot_time, self.recovery.get_pending_deadline(), renewal_time)
 
     def run_idle_work(self, now: Instant) -> bool:
         """Do one short piece of the work between steps, and return whether there was one.
 
         It needs no frames, so a driver that calls it first saves a pass over its connections.
         """
-        if not self._has_idle_work() or now.monotonic >= self._get_due_time():
+        if not self._has_idle_work() or now.monotonic >= self.get_due_time():
             return False
         if self._lacks_first_blocks:
             self._forecast_first_blocks(now)
-        elif self.publisher.origin_slice_count:
-            self.publisher.prepare_next_origin()
+        elif self.publisher.has_new_readings and not self.prefers_batches():
+            self.publisher.refresh_readings(now)
         elif self.model.has_waiting_batches:
             self.model.prepare_batches(self.checkpoint.step, PREPARED_BLOCK_COUNT)
+        elif self.publisher.origin_slice_count:
+            self.publisher.prepare_next_origin()
         else:
             self.publisher.screen_deferred_blocks()
         return True
+
+    def prefers_batches(self) -> bool:
+        """Return whether the next piece of idle work is a short one, for the sake of the frames.
+
+        Those of a hub exceed its window, and leave in several rounds between the pieces.
+        """
+        return bool(self.exchange.unsent_costs) and self.model.has_waiting_batches
 
     def run_steps(self, now: Instant, window: SendWindow | None = None) -> list[PendingStep]:
         """Run the due steps and return what to commit. `window` defaults to no limit."""
@@ -305,7 +322,8 @@ class Engine:
             self.publisher.schedule_slices(self.checkpoint.wall_time)
             # A single block prepares a whole set at once, which a later step can do as well.
             if not (self.shedder.is_in_burst and len(self.history.blocks) == 1):
-                self.model.prepare_batches(self.checkpoint.step, PREPARED_BLOCK_COUNT)
+                block_limit = 0 if self.publisher.is_large else PREPARED_BLOCK_COUNT
+                self.model.prepare_batches(self.checkpoint.step, block_limit)
 
     def abort_steps(self, cause: str) -> None:
         """Return to the last saved step. The gradients that the steps consumed stay consumed."""
@@ -325,14 +343,10 @@ class Engine:
             self.publisher.publish(publication)
 
     def _has_idle_work(self) -> bool:
-        has_slice = self.publisher.origin_slice_count > 0 or self.publisher.has_screening_slice
-        return has_slice or self._lacks_first_blocks or self.model.has_waiting_batches
-
-    def _get_due_time(self) -> float:
-        """Return the monotonic time of the next step, renewal or poll of the recovery."""
-        slot_time = self.clock.get_step_time(self._last_slot + 1, self.exchange.phase)
-        renewal_time = self.publisher.get_renewal_time()
-        return min(slot_time, self.recovery.get_pending_deadline(), renewal_time)
+        publisher = self.publisher
+        slice_count = publisher.origin_slice_count + publisher.screening_slice_count
+        has_forecast_work = self._lacks_first_blocks or publisher.has_new_readings
+        return has_forecast_work or slice_count > 0 or self.model.has_waiting_batches
 
     def _configure_exchange(self) -> None:
         neighbor_ids = self.manifest.sites[self.site_id].neighbors

@@ -178,12 +178,19 @@ class Outbox:
             elif gradients and gradients[0].step == oldest_step:
                 extra_frames.append(_plan_frame(edge, step))
         due.sort(key=_get_frame_step)
+        # Such a gradient has no second chance, even when all live embeddings have changed.
+        urgent = [x for x in due if x.gradients and get_rows and _is_trained_in_turns(x, step)]
 
         frames, total, is_saturated = {}, 0, False
-        for edge in due:
+        for index, edge in enumerate(dict.fromkeys(urgent + due) if urgent else due):
             frame = _plan_frame(edge, step, get_rows is None)
+            if is_urgent := index < len(urgent):
+                frame.cost += _GRADIENT_COST * len(edge.gradients)
             if is_saturated := total + frame.cost > byte_limits[0]:
                 break
+            if is_urgent:
+                frame.messages += edge.gradients
+                edge.gradients = []
             total += frame.cost
             frames[edge.neighbor_id] = frame
         self.frames = frames

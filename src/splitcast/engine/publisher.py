@@ -3,6 +3,10 @@
 The model runs only when an input has changed. Otherwise a forecast has new tags and the very same
 arrays as its predecessor. A large change is spread over several publications, between which the
 steps go on.
+
+A **large** site, which has more blocks than one publication refreshes, separates two kinds of work.
+Its steps and renewals have deadlines, and keep the readings of the previous publication. New
+readings are followed between them, by `refresh_readings`.
 """
 
 import math
@@ -31,6 +35,13 @@ EXPIRY_MARGIN = 0.4
 # Fraction of a step before that expiry at which the engine replaces or omits the input, if no step
 # has. A forecast that expires has only its local-only fallback.
 RENEWAL_LEAD = 0.2
+# The same at a large site, where a slice of other work may have just begun.
+LARGE_RENEWAL_LEAD = 0.5
+# A large site also renews once per step at this lead, when its neighbors' frames of the slot have
+# arrived. Its inputs then outlast the next step, and a pause of 0.4 s at any time.
+EARLY_RENEWAL_LEAD = 0.85
+# Steps and renewals in a row that may keep outdated readings, if no time is left between them.
+MAX_KEPT_COUNT = 4
 # A new origin waits for its readings for a time in this range, which depends on the site. Otherwise
 # the site and all its neighbors would compute their forecasts twice at the start of each interval.
 ORIGIN_DELAY_RANGE_S = (2.0, 5.0)
@@ -43,7 +54,7 @@ MAX_REFRESHED_BLOCK_COUNT = 6
 BLOCK_DELAY_PERIODS = 0.07
 # A larger site forecasts the next origin ahead, in this multiple of the steps that its blocks need.
 ORIGIN_LEAD_FACTOR = 1.5
-ORIGIN_SLICE_COUNT = 2  # of MAX_REFRESHED_BLOCK_COUNT blocks after a step, so that renewals go on
+SLICE_COUNT = 2  # into which the work between steps divides MAX_REFRESHED_BLOCK_COUNT blocks
 
 
 class Snapshot(Struct, frozen=True):
@@ -104,8 +115,12 @@ class ForecastPublisher:
         lead_steps = slice_count and ORIGIN_LEAD_FACTOR * slice_count + 1  # each follows its step
         lead_s = min(lead_steps * clock.step_period_s, interval_s / 2)
         self._origin_lead_s = 0 if self._parameters.replay else lead_s
+        self.is_large = self.has_several_slices and not self._parameters.replay
+        self.has_new_readings = False  # or a new origin, which await `refresh_readings`
+        self._kept_count, self._is_renewed = 0, False  # the latter since the last step
+        self._renewal_lead = LARGE_RENEWAL_LEAD if self.is_large else RENEWAL_LEAD
         self._next_origin = self.origin_slice_count = 0  # the slices that this step has left
-        self.has_screening_slice, self._screening_index = False, 0  # of the next block
+        self.screening_slice_count = self._screening_index = 0  # the latter of the next block
         further_count = min(len(history.blocks) - 1, MAX_REFRESHED_BLOCK_COUNT)
         self.expected_delay_periods = BLOCK_DELAY_PERIODS * further_count
         self._block_rows = history.block_columns if isinstance(history, SiteHistory) else ()
@@ -114,31 +129,43 @@ class ForecastPublisher:
         self._local_prediction: tuple[ModelInputs, Prediction] | None = None
         self.snapshot: Snapshot | None = None
 
-    def get_forecast(self, monotonic: float, wall: float) -> Forecast | None:
-        publication = self.refresh_publication(monotonic, wall)
+    def get_forecast(
+        self, monotonic: float, wall: float, keeps_readings: bool = False
+    ) -> Forecast | None:
+        publication = self.refresh_publication(monotonic, wall, keeps_readings)
         return publication.forecast if publication else None
 
-    def refresh_publication(self, monotonic: float, wall: float) -> PreparedForecast | None:
+    def refresh_publication(
+        self, monotonic: float, wall: float, keeps_readings: bool = False
+    ) -> PreparedForecast | None:
         """Return the publication that is valid now, or None before the first saved step.
 
         Any later call may replace it, so take its expiry and its fallback from the result (P4).
+        With `keeps_readings`, a large site leaves new readings to `refresh_readings`.
         """
         publication = self._publication
         if publication is None:
             return None
-        snapshot, version = publication.snapshot, self._history.version
+        snapshot = publication.snapshot
         if monotonic + self._clock.offset >= publication.expiry_region_time:
             # The caller is late, and one more forecast would make it later. The fallback exists.
             snapshot = replace(snapshot, live_messages=[None] * len(snapshot.live_messages))
-        # While blocks wait, the renewals refresh them. Each caller's own share would delay a step.
-        is_outdated = publication.inputs.encoding.is_complete and (
-            version != publication.history_version
-            or self._select_origin(version, wall) != publication.forecast.origin
-        )
-        if is_outdated or snapshot is not publication.snapshot or publication.history_version < 0:
-            publication = self._build_publication(snapshot, Instant(monotonic, wall))
+        is_kept = keeps_readings and self.is_large and publication.history_version >= 0
+        # Waiting blocks are refreshed between steps. Each caller's own share would delay a step.
+        is_outdated = publication.inputs.encoding.is_complete and self._is_outdated(wall)
+        if snapshot is not publication.snapshot or (
+            not is_kept and (is_outdated or publication.history_version < 0)
+        ):
+            publication = self._build_publication(snapshot, Instant(monotonic, wall), is_kept)
             self._publication = publication
+        self.has_new_readings = self.is_large and self._is_outdated(wall)
         return publication
+
+    def refresh_readings(self, now: Instant) -> None:
+        """Follow new readings in a few blocks. Call it between steps, while `has_new_readings`."""
+        assert self._publication is not None
+        self._publication = self._build_publication(self._publication.snapshot, now)
+        self.has_new_readings = self._is_outdated(now.wall)
 
     def get_origin(self, wall: float) -> int:
         interval_s = self._parameters.interval_s
@@ -192,15 +219,20 @@ class ForecastPublisher:
         self, step: int, forecaster: Forecaster, live_messages: list[Message | None], now: Instant
     ) -> PreparedForecast:
         """Compute the forecast of `step` without making it visible."""
-        return self._build_publication(Snapshot(step, forecaster, live_messages), now)
+        is_kept = False
+        if self.is_large and self._publication:
+            self.has_new_readings = self._is_outdated(now.wall)
+            self._kept_count += self.has_new_readings
+            is_kept = self._kept_count <= MAX_KEPT_COUNT
+        return self._build_publication(Snapshot(step, forecaster, live_messages), now, is_kept)
 
     def schedule_slices(self, wall: float) -> None:
         """Allow one step's share of `prepare_next_origin` and `screen_deferred_blocks`."""
-        self.has_screening_slice = any(block.deferred for block in self._history.blocks)
+        self.screening_slice_count = SLICE_COUNT * any(x.deferred for x in self._history.blocks)
         if self._origin_lead_s and (publication := self._publication):
             self._next_origin = self.get_origin(wall + self._origin_lead_s)
             is_due = self._next_origin > publication.forecast.origin
-            self.origin_slice_count = ORIGIN_SLICE_COUNT * is_due
+            self.origin_slice_count = SLICE_COUNT * is_due
 
     def prepare_next_origin(self) -> None:
         """Forecast some blocks at the next origin. Call it between steps, while it has slices."""
@@ -208,14 +240,15 @@ class ForecastPublisher:
         inputs, block_limit = self._publication.inputs, MAX_REFRESHED_BLOCK_COUNT
         self.origin_slice_count -= 1
         if self._next_origin > inputs.encoding.origin:
-            block_limit //= ORIGIN_SLICE_COUNT
+            block_limit //= SLICE_COUNT
             inputs.forecaster.prepare_origin(inputs.encoding, self._next_origin, block_limit)
 
     def screen_deferred_blocks(self) -> None:
         """Screen the next few blocks that have deferred readings. A publication then has them."""
-        blocks, self.has_screening_slice = self._history.blocks, False
+        blocks, block_limit = self._history.blocks, MAX_REFRESHED_BLOCK_COUNT // SLICE_COUNT
+        self.screening_slice_count -= 1
         indexes = [*range(self._screening_index, len(blocks)), *range(self._screening_index)]
-        for index in [x for x in indexes if blocks[x].deferred][:MAX_REFRESHED_BLOCK_COUNT]:
+        for index in [x for x in indexes if blocks[x].deferred][:block_limit]:
             blocks[index].screen_deferred_readings()
             self._screening_index = index + 1
 
@@ -227,11 +260,17 @@ class ForecastPublisher:
         return self.get_expiry_time() < monotonic + duration_s
 
     def publish(self, publication: PreparedForecast) -> None:
-        if self._publication and self._publication.forecast.origin > publication.forecast.origin:
-            # The origin has moved while this step waited for its commit. `get_forecast` renews it.
+        if (current := self._publication) and (
+            current.forecast.origin > publication.forecast.origin
+            or current.history_version > publication.history_version
+        ):
+            # They have moved while this step waited for its commit. `get_forecast` renews it.
             publication = replace(publication, history_version=-1)
+        self._is_renewed = bool(current and current.snapshot.step == publication.snapshot.step)
         self.snapshot = publication.snapshot
         self._publication = publication
+        if self.is_large and not publication.is_current(self._history.version):
+            self.has_new_readings = True
 
     def set_strict_fallback(self, is_strict: bool, now: Instant) -> None:
         was_strict, self.is_strict = self.is_strict, is_strict
@@ -260,19 +299,20 @@ class ForecastPublisher:
         return publication.expiry_region_time - self._clock.offset
 
     def get_renewal_time(self) -> float:
-        """Return the monotonic time from which `get_renewal_deadline` rejects an input.
+        """Return the monotonic time of the next renewal, by which an input may be omitted.
 
-        It has passed if blocks are waiting for the next publication.
+        Unless the site is large, it has passed if blocks are waiting for the next publication.
         """
         if self._publication is None:
             return math.inf
-        if not self._publication.inputs.encoding.is_complete:
+        if not (self.is_large or self._publication.inputs.encoding.is_complete):
             return 0.0
-        return self.get_expiry_time() - RENEWAL_LEAD * self._clock.step_period_s + ROUNDING_S
+        lead = EARLY_RENEWAL_LEAD if self.is_large and not self._is_renewed else self._renewal_lead
+        return self.get_expiry_time() - lead * self._clock.step_period_s + ROUNDING_S
 
     def get_renewal_deadline(self, now: Instant) -> float:
         """Return the region time before which an input must not expire, to be admitted now."""
-        return self._clock.get_time(now.monotonic) + RENEWAL_LEAD * self._clock.step_period_s
+        return self._clock.get_time(now.monotonic) + self._renewal_lead * self._clock.step_period_s
 
     def get_fallback_forecast(self, publication: PreparedForecast | None = None) -> Forecast:
         """Return the forecast of `publication`, by default the current one, without neighbors."""
@@ -289,11 +329,24 @@ class ForecastPublisher:
             cached = self._fallback = publication, fallback
         return cached[1]
 
-    def _build_publication(self, snapshot: Snapshot, now: Instant) -> PreparedForecast:
-        # Read before the readings: a concurrent write then invalidates this result.
-        history_version = self._history.version
-        origin = self._select_origin(history_version, now.wall)
-        encoding = self._encode_readings(snapshot, origin, history_version)
+    def _is_outdated(self, wall: float) -> bool:
+        """Return whether the current publication lacks a reading, or has an earlier origin."""
+        publication, version = self._publication, self._history.version
+        assert publication is not None
+        origin = self._select_origin(version, wall)
+        return not publication.is_current(version) or origin != publication.forecast.origin
+
+    def _build_publication(
+        self, snapshot: Snapshot, now: Instant, keeps_readings: bool = False
+    ) -> PreparedForecast:
+        if keeps_readings and (previous := self._publication):
+            history_version = previous.history_version
+            encoding = snapshot.forecaster.encode_inputs(previous.inputs.encoding.live)
+        else:
+            # Read before the readings: a concurrent write then invalidates this result.
+            history_version, self._kept_count = self._history.version, 0
+            origin = self._select_origin(history_version, now.wall)
+            encoding = self._encode_readings(snapshot, origin, history_version)
         origin = encoding.origin
 
         messages, region_time = snapshot.live_messages, self._clock.get_time(now.monotonic)

@@ -39,10 +39,12 @@ def get_batch_rank(batch_step: int) -> int:
 class UpdateShedder:
     """Adapts the count of kept batches to how late the recent steps started and were saved."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_large_site: bool = False) -> None:
+        """A large site sheds nothing in a burst, since each block trains only once on a batch."""
         self.kept_count: float = RANK_COUNT  # of every RANK_COUNT batches
         self.reserve_count = 0.0
-        self.allowance_count: float = MAX_ALLOWANCE_COUNT
+        self._max_allowance_count = 0 if is_large_site else MAX_ALLOWANCE_COUNT
+        self.allowance_count: float = self._max_allowance_count
         self.is_in_burst = False  # the newest step has started late, on the reserve
         self.is_forecast_late = False
         self._step_limit = RANK_COUNT  # on `kept_count`, in the current step
@@ -79,7 +81,8 @@ class UpdateShedder:
         self._latenesses.append(lateness := max(waiting_lateness, PROMPT_STEP_WEIGHT * lateness))
         if lateness <= TARGET_LATENESS and not self.is_shedding():
             self.reserve_count = min(self.reserve_count + RESERVE_GROWTH, MAX_RESERVE_COUNT)
-            self.allowance_count = min(self.allowance_count + ALLOWANCE_GROWTH, MAX_ALLOWANCE_COUNT)
+            allowance_count = self.allowance_count + ALLOWANCE_GROWTH
+            self.allowance_count = min(allowance_count, self._max_allowance_count)
         elif self.reserve_count >= 1:
             self.reserve_count = max(self.reserve_count - max(self._start_lateness, 1), 0)
         else:

@@ -5,6 +5,7 @@ costs more than its arithmetic, so a block prepares several batches at once.
 """
 
 from collections import deque
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field, replace
 from itertools import islice
 
@@ -43,7 +44,7 @@ MAX_CACHED_DISTANCE = 3 * CYCLE_LENGTH  # between the numbers of cached batches
 
 @dataclass(slots=True)
 class BlockBatch:
-    member_inputs: MemberInputs
+    trunk_result: MemberInputs | Future[MemberInputs]
     targets: Floats  # [1, 1, 3, N]
     units: Floats  # [1, 1, 3, N] of a deviation; 0 without a label
     loss_scale: Floats  # [] which makes the loss about 1 for any unit and number of detectors
@@ -53,6 +54,11 @@ class BlockBatch:
     gradient_sources: Floats  # [1, 1, N]
     uses_neighbors: Booleans  # [1, B, 1]
     signals: tuple[Floats, Floats]  # for the correlations
+
+    @property
+    def member_inputs(self) -> MemberInputs:
+        result = self.trunk_result
+        return result.result() if isinstance(result, Future) else result
 
 
 @dataclass(slots=True, eq=False)
@@ -93,6 +99,8 @@ class BatchCache:
         self.tasks: deque[tuple[int, int]] = deque()  # a block's index, and its first batch's step
         # In the cycle. A site that sheds most updates uses only some, and prepares only those.
         self._recent_positions = deque(range(CYCLE_LENGTH), maxlen=2 * CYCLE_LENGTH)
+        # The trunk is a third of this work, in one call that needs no GIL and reads no state.
+        self._trunk_thread = None if schedule.has_long_windows else ThreadPoolExecutor(1, "trunk")
 
     def adopt_batches(self, other: "BatchCache") -> None:
         """Keep the batches of a previous model with the same groups, except for changed blocks."""
@@ -151,13 +159,20 @@ class BatchCache:
             for due in range(max(first_due, step - set_length), step + lead + 1)
             for index in range((due - self._seed) % period, block_count, period)
         )
-        self.tasks = deque(task for task in self.tasks if task[1] > step)
+        self.tasks = deque(task for task in self.tasks if self._get_deadline(*task) > step)
 
     def run_tasks(self, history: SiteHistory | History, origin: int, limit: int | None) -> None:
         """Prepare the oldest `tasks`. A site that lacks the time trains fewer blocks instead."""
-        for _ in range(min(limit or len(self.tasks), len(self.tasks))):
+        for _ in range(len(self.tasks) if limit is None else min(limit, len(self.tasks))):
             index, first_step = self.tasks.popleft()
             self._prepare_block(history, index, range(first_step, first_step + self._span), origin)
+
+    def _get_deadline(self, block_index: int, first_step: int) -> int:
+        """Return the step after which a task is of no use. A large site may still catch up."""
+        if self._schedule.has_long_windows:
+            return first_step
+        set_start = first_step - first_step % self._schedule.set_length
+        return set_start + self._schedule.last_offsets[block_index]
 
     def _get_entry(self, history: SiteHistory | History, step: int, origin: int) -> Batch:
         parameters, layout = history.parameters, self._network.layout
@@ -257,8 +272,11 @@ class BatchCache:
             columns = np.s_[..., own_rows.start * len(means) : own_rows.stop * len(means)]
             if self._block_chunks[block_index]:
                 batch.encoder_inputs[block_index] = encoder_inputs[own_rows]
+            run_trunk = block.bind_trunk(inputs, own_rows)
             batch.blocks[block_index] = BlockBatch(
-                member_inputs=block.run_trunk(inputs, own_rows),
+                trunk_result=self._trunk_thread.submit(run_trunk)
+                if self._trunk_thread
+                else run_trunk(),
                 targets=targets[columns].copy(),
                 units=units[columns].copy(),
                 loss_scale=loss_scale,

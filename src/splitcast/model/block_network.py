@@ -1,7 +1,8 @@
 """The pretrained part of the network on one block, with what it has derived from the readings."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, partial
 from types import SimpleNamespace
 from typing import Any, cast
 
@@ -67,6 +68,13 @@ def _trace_trunk(attention: Floats, *arrays: Floats, **weights: Floats) -> Membe
 _run_trunk = compile_function(_trace_trunk).run
 
 
+def run_trunk(
+    weights: Weights, inputs: Inputs, attention: Floats, rows: slice = slice(None)
+) -> MemberInputs:
+    arrays = (getattr(inputs, name)[rows] for name in _TRUNK_FIELDS)
+    return MemberInputs(*_run_trunk(attention, *arrays, **weights))
+
+
 class BlockNetwork:
     """It outlives its `SiteModel` if the next one has an equal block. Its attributes are lazy."""
 
@@ -96,9 +104,9 @@ class BlockNetwork:
             reader = self._reader = SampleReader(history)
         return reader
 
-    def run_trunk(self, inputs: Inputs, rows: slice = slice(None)) -> MemberInputs:
-        arrays = (getattr(inputs, name)[rows] for name in _TRUNK_FIELDS)
-        return MemberInputs(*_run_trunk(self._trunk_attention, *arrays, **self._trunk_weights))
+    def bind_trunk(self, inputs: Inputs, rows: slice = slice(None)) -> Callable[[], MemberInputs]:
+        """Return `run_trunk` as a call that any thread may make. `inputs` must not change."""
+        return partial(run_trunk, self._trunk_weights, inputs, self._trunk_attention, rows)
 
     def read_live_inputs(self, history: History, origin: int) -> BlockInputs:
         reader, quantities = self.get_reader(history), {}
@@ -110,7 +118,7 @@ class BlockNetwork:
                 inputs.unit[0],
                 inputs.has_reading[0].any(axis=0) | inputs.day_priors[0].any(axis=0),
                 compute_interval_factors(inputs),
-                self.run_trunk(inputs),
+                self.bind_trunk(inputs)(),
             )
         if "speed" not in quantities:
             is_congested = np.zeros(len(history.detector_ids), np.bool_)

@@ -44,6 +44,8 @@ class BlockSchedule:
                         is_last_step and length < set_length,
                     )
                 )
+        # By block: the offset of its last step in a set.
+        self.last_offsets = {x.block_index: y for y, turns in enumerate(self._turns) for x in turns}
         # Each block trains so often that it keeps its batches and its attention in memory.
         self.has_long_windows = block_count < cycle_count or cycle_count == 1
 

@@ -15,12 +15,13 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from splitcast.compiler.padding import WIDTH_STEP
+from splitcast.compiler.shared_functions import compile_function
 from splitcast.history.column_view import BlockColumns, ColumnView
 from splitcast.history.deferral import DeferredReadings
 from splitcast.model import network
-from splitcast.model.block_network import BlockInputs
+from splitcast.model.block_network import BlockInputs, run_trunk
 from splitcast.model.features import build_inputs
-from splitcast.model.network import HEAD_COUNT, Attention
+from splitcast.model.network import Attention, MemberInputs
 from splitcast.model.parameters import select_member
 from splitcast.model.split_network import SplitNetwork
 from splitcast.model.window import COVARIATE_LAGS, Levels, read_window
@@ -29,7 +30,7 @@ from splitcast.schema.quantities import HORIZONS_MIN, Quantity
 
 # A detector costs about twice as much here as in its block's pass.
 MAX_CHANGED_SHARE = 1 / 3
-MAX_PASS_COLUMN_COUNT = 400  # which take about as long as 6 blocks
+MAX_PASS_COLUMN_COUNT = 300  # which take about as long as 6 blocks
 NETWORK_COLUMN_COUNT = 160  # per call, since the cost of attention is quadratic
 _LAGS = np.arange(1, COVARIATE_LAGS[-1] + 1)
 
@@ -128,8 +129,8 @@ class ColumnPass:
                 ]
                 window = read_window(view, quantity, np.array([origin]), _LAGS)
                 features = build_inputs(window, Levels(*np.hstack(levels * 2)), 1)
-                trunk = network.run_trunk(self._trunk, features, attention.own)
-                deviations, _ = network.forecast_values(self._member, trunk, attention, None)
+                trunk = run_trunk(self._trunk, features, attention)
+                [deviations] = _run_member(attention, *trunk, **self._member)
                 values = deviations[0, 0] * features.unit[0] + features.profile[0]
                 differences[index] = (values[:, count:] - values[:, :count]).T
         start = 0
@@ -150,8 +151,16 @@ def _split_tasks(tasks: list[_Task]) -> list[list[_Task]]:
     return list(groups.values())
 
 
-def _build_attention(used_count: int, count: int) -> Attention:
+def _build_attention(used_count: int, count: int) -> Floats:
     """Return that of a `ColumnView`. The mean of its screened columns stands in for any peers."""
-    own = np.zeros((1, HEAD_COUNT, 2 * count, 2 * count), np.float32)
+    own = np.zeros((1, 1, 2 * count, 2 * count), np.float32)  # the same for all heads
     own[:, :, :used_count] = 1 / used_count
-    return Attention(own, own[:, :, :0], own[:, :1, :0])
+    return own
+
+
+def _trace_member(own: Floats, *inputs: Floats, **weights: Floats) -> list[Floats]:
+    attention = Attention(own, own[:, :, :0], own[:, :, :0])
+    return [network.forecast_values(weights, MemberInputs(*inputs), attention, None)[0]]
+
+
+_run_member = compile_function(_trace_member).run

@@ -82,6 +82,11 @@ class _Received:
             self._slots[quantity] = arrange_slots(embeddings, self._mask[:, None], row)
         return self._slots[quantity]
 
+    def find_changed_neighbors(self, previous: "_Received") -> Booleans:
+        is_different = (self._embeddings != previous._embeddings).any(axis=(1, 2))
+        is_changed: Booleans = (self._mask != previous._mask) | (self._mask & is_different)
+        return is_changed
+
     @cached_property
     def shifted_quantities(self) -> set[Quantity]:
         """Those in which the neighbors' traffic has moved like the site's."""
@@ -97,6 +102,7 @@ class _Received:
 class _CachedPrediction(NamedTuple):
     key: object
     received: _Received
+    inputs: tuple[BlockInputs | None, ...]
     blocks: list[Prediction | None]
     joined: Prediction  # without the corrections
     prediction: Prediction
@@ -118,9 +124,14 @@ class Forecaster:
         self, history: SiteHistory | History, origin: int, block_limit: int | None = None
     ) -> LiveEncoding:
         """Encode the readings before origin, as far as `LiveInputCache.get_inputs` refreshes."""
-        live, encoding = self._cache.get_inputs(history, origin, block_limit), self._encoding
+        live = self._cache.get_inputs(history, origin, block_limit)
         if not live.is_complete and block_limit:
             self._predict_ahead(live, origin)
+        return self.encode_inputs(live)
+
+    def encode_inputs(self, live: LiveInputs) -> LiveEncoding:
+        """`live` is that of an earlier encoding, which may have had other weights."""
+        encoding = self._encoding
         if encoding is None or encoding.live is not live:
             rows = [self._encode_chunks(*item) for item in live.chunks.items()]
             encoding = self._encoding = LiveEncoding(np.concatenate(rows, 1), live)
@@ -140,14 +151,15 @@ class Forecaster:
         if cached and cached.key == key:
             return cached.prediction
         received = _Received(encoding, neighbor_embeddings, neighbor_mask)
-        blocks = [
-            self._get_block_prediction(index, inputs, received) if inputs else None
-            for index, inputs in enumerate(encoding.live.blocks)
-        ]
+        all_inputs = encoding.live.blocks
+        blocks = self._list_valid_predictions(all_inputs, received)
+        for index, inputs in enumerate(all_inputs):
+            if inputs and blocks[index] is None:
+                blocks[index] = self._get_block_prediction(index, inputs, received)
         is_unchanged = cached and cached.blocks == blocks
         joined = cached.joined if cached and is_unchanged else self._join_blocks(blocks)
         prediction = _apply_corrections(joined, encoding.live)
-        entry = _CachedPrediction(key, received, blocks, joined, prediction)
+        entry = _CachedPrediction(key, received, all_inputs, blocks, joined, prediction)
         self._predictions[has_neighbors] = entry
         return prediction
 
@@ -172,6 +184,30 @@ class Forecaster:
             if (inputs := block.live_inputs.get(origin)) and not inputs.results:
                 for cached in self._predictions.values():
                     self._get_block_prediction(index, inputs, cached.received)
+
+    def _list_valid_predictions(
+        self, all_inputs: tuple[BlockInputs | None, ...], received: _Received
+    ) -> list[Prediction | None]:
+        """Return the blocks' last predictions where it is cheap to tell that they still hold."""
+        cached = self._predictions.get(received.has_neighbors)
+        if cached is None or len(all_inputs) == 1:
+            return [None] * len(all_inputs)
+        changed = set(np.flatnonzero(received.find_changed_neighbors(cached.received)).tolist())
+        return [
+            prediction
+            if inputs
+            and inputs is previous
+            and not inputs.unexplained_quantities
+            and (not changed or changed.isdisjoint(neighbors.tolist()))
+            else None
+            for inputs, previous, prediction, neighbors in zip(
+                all_inputs,
+                cached.inputs,
+                cached.blocks,
+                self._network.layout.block_neighbors,
+                strict=True,
+            )
+        ]
 
     def _get_block_prediction(
         self, index: int, live: BlockInputs, received: _Received

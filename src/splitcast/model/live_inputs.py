@@ -44,10 +44,13 @@ class LiveInputs:
         """[detector, horizon] for each of the site's quantities, or none without a correction"""
         if all(item is None for item in self.corrections):
             return []
-        return [
-            join_blocks(self.site, [x if x is None else x[index] for x in self.corrections], 0)
-            for index in range(len(self.site.quantities))
+        layout, count = self.site.layout, len(self.site.quantities)
+        zeros = np.zeros((count, max(map(len, layout.block_columns)), len(HORIZONS_MIN)), "f4")
+        filled = [
+            zeros[:, : len(columns)] if item is None else item
+            for item, columns in zip(self.corrections, layout.block_columns, strict=True)
         ]
+        return list(np.concatenate(filled, 1).take(layout.joined_indexes, axis=1))
 
     @cached_property
     def typical(self) -> Floats:
@@ -55,10 +58,10 @@ class LiveInputs:
         return join_blocks(self.site, [block.typical if block else None for block in self.blocks])
 
 
-def join_blocks(site: SplitNetwork, arrays: list[Floats | None], default: float = np.nan) -> Floats:
-    """[D, horizon] per block, or None for `default` -> [detector, horizon] in the site's order"""
+def join_blocks(site: SplitNetwork, arrays: list[Floats | None]) -> Floats:
+    """[D, horizon] per block, or None for NaN -> [detector, horizon] in the site's order"""
     filled = [
-        np.full((len(columns), len(HORIZONS_MIN)), default, np.float32) if item is None else item
+        np.full((len(columns), len(HORIZONS_MIN)), np.nan, np.float32) if item is None else item
         for item, columns in zip(arrays, site.layout.block_columns, strict=True)
     ]
     return np.concatenate(filled).take(site.layout.joined_indexes, axis=0)

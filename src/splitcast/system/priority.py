@@ -47,14 +47,16 @@ def select_worker_priority(colocated_count: int | None, detector_count: int) -> 
     """`colocated_count` is the number of sites of this site's supervisor, if it has one.
 
     Among many sites, a worker's weight follows its detectors. With a small site's weight, a hub
-    would get a small site's share of the CPUs whenever all workers are busy.
+    would get a small site's share of the CPUs whenever all workers are busy. A large site's threads
+    also preempt the others when they wake up, as they do each time that they get the GIL back.
     """
     if colocated_count is None:
         return WorkerPriority(has_own_group=True)
     if colocated_count <= MAX_NICE_WORKERS_PER_CPU * len(os.sched_getaffinity(0)):
         return WorkerPriority()
     weight = max(detector_count / MAX_LOWEST_DETECTOR_COUNT, 1)
-    return WorkerPriority(max(LOWEST_NICE - round(log(weight, NICE_WEIGHT_RATIO)), 0), True)
+    nice = max(LOWEST_NICE - round(log(weight, NICE_WEIGHT_RATIO)), 0)
+    return WorkerPriority(nice, is_batch=nice > WORKER_NICE)
 
 
 def lower_thread_priority(thread_id: int, priority: WorkerPriority) -> None:

@@ -36,6 +36,7 @@ from splitcast.storage.readings.chunks import CHUNK_INTERVALS, merge_blocks, sel
 from splitcast.storage.readings.operations import Operation
 from splitcast.storage.readings.records import ChunkDigests
 from splitcast.storage.readings.store import ReadingStore
+from splitcast.system.foreground import take_turns
 from splitcast.worker.history_block_state import BlockState, count_values, have_common_time, is_near
 from splitcast.worker.history_builder import build_blocks, derive_block, run_builder_processes
 from splitcast.worker.history_file import HistoryFile, delete_other_files
@@ -161,7 +162,7 @@ class HistoryLoader:
             with self.history.group_writes():
                 added = [
                     block.try_add_readings(merge_blocks(items), RECENT_TIMEOUT_S, is_scattered)
-                    for block, items in parts.items()
+                    for block, items in (take_turns if is_scattered else iter)(parts.items())
                 ]
             if all(added):
                 for version in versions:

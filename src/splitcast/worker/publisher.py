@@ -45,10 +45,11 @@ class RecordPublisher:
         """Any thread may call it."""
         self._status_expiry = 0.0
 
-    def publish_state(self) -> Publication:
+    def publish_state(self, keeps_readings: bool = False) -> Publication:
+        """`keeps_readings` is for a caller that lets the engine work between its steps."""
         runtime, now = self._runtime, read_monotonic()
         network, publisher = runtime.network, runtime.engine.serving_publisher
-        prepared = publisher.refresh_publication(now, time.time()) if network else None
+        prepared = network and publisher.refresh_publication(now, time.time(), keeps_readings)
         # A new engine forecasts a few blocks at a time. Its predecessor's forecast has all of them.
         is_new = runtime.engine is not self._published_engine
         if is_new and prepared and prepared.inputs.encoding.lacks_loaded_block:

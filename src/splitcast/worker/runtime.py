@@ -178,13 +178,15 @@ class SiteRuntime:
             loader.delete_unused_files()
 
     def get_forecast(self) -> Forecast | None:
-        return self.engine.serving_publisher.get_forecast(read_monotonic(), time.time())
+        publisher = self.engine.serving_publisher
+        return publisher.get_forecast(read_monotonic(), time.time(), keeps_readings=True)
 
     def renew_inputs(self) -> None:
         """Admit the newest frames between two steps. The caller publishes the result."""
         if self.network:
             self.network.receive_frames()
             self.engine.renew_inputs(read_instant())
+            self.network.send_frames()  # reading has cancelled the timer of the unsent ones
 
     def run_step(self) -> None:
         engine, network = self.engine, self.network

@@ -10,7 +10,12 @@ from typing import Protocol
 from splitcast.ipc.publication import Publication
 from splitcast.settings.site_configuration import SiteConfiguration
 from splitcast.system.clocks import read_monotonic
-from splitcast.system.foreground import POLL_PERIOD_S, has_paused_threads, run_in_foreground
+from splitcast.system.foreground import (
+    POLL_PERIOD_S,
+    has_paused_threads,
+    has_urgent_threads,
+    run_in_foreground,
+)
 from splitcast.transport.network import PeerNetwork
 from splitcast.worker.fencing import Fence
 from splitcast.worker.monitors.site_monitor import SiteMonitor
@@ -18,7 +23,7 @@ from splitcast.worker.publisher import RecordPublisher
 from splitcast.worker.runtime import SiteRuntime, TrainingEndedError
 from splitcast.worker.step_role import StepRole
 
-MAX_POST_WAIT_S = 0.1  # within the delay that a large site's step may have
+MAX_IDLE_DELAY_S = 0.1  # within the delay that a large site's step may have
 
 
 class LoopPolicy(Protocol):
@@ -118,10 +123,10 @@ class StepLoop:
             self.publish_forecast()
             return
         if has_paused_threads():  # deferred readings are in the forecasts, unlike a correction
-            runtime.engine.publisher.has_screening_slice = False
+            runtime.engine.publisher.screening_slice_count = 0
         step_time = runtime.engine.get_next_step_time()
-        if step_time == 0 and runtime.writing_thread_ids:
-            self._wait_for_posts(network)
+        if step_time == 0:
+            self._delay_idle_work(network)
         network.poll_connections(min(step_time, deadline, publisher.refresh_time))
         self.policy.observe_network(network)
         if (now := read_monotonic()) >= step_time:
@@ -130,18 +135,29 @@ class StepLoop:
                 if self.policy.prepare_step():
                     with run_in_foreground():
                         runtime.run_step()
+                        self._renew_due_inputs()
             except TrainingEndedError:
                 pass
         if now >= step_time or now >= publisher.refresh_time:
-            self.publish_forecast()
+            self.publish_forecast(keeps_readings=True)
 
-    def _wait_for_posts(self, network: PeerNetwork) -> None:
-        """Delay the work between two steps, beside which a post would get half of the GIL."""
-        renewal_time = self._runtime.engine.publisher.get_renewal_time()
-        end_time = min(read_monotonic() + MAX_POST_WAIT_S, renewal_time)
-        while self._runtime.writing_thread_ids and (now := read_monotonic()) < end_time:
+    def _renew_due_inputs(self) -> None:
+        """A large site's work may outlast its inputs. Publishing that would omit all neighbors."""
+        publisher = self._runtime.engine.publisher
+        if publisher.is_large and read_monotonic() >= publisher.get_renewal_time():
+            self._runtime.renew_inputs()
+
+    def _delay_idle_work(self, network: PeerNetwork) -> None:
+        """Wait for posts, which would get half of the GIL, and for the step's remaining frames."""
+        runtime, engine = self._runtime, self._runtime.engine
+        end_time = min(read_monotonic() + MAX_IDLE_DELAY_S, engine.get_due_time())
+        while (now := read_monotonic()) < end_time and (
+            runtime.writing_thread_ids
+            or has_urgent_threads()
+            or (engine.exchange.unsent_costs and not engine.prefers_batches())
+        ):
             network.poll_connections(min(now + POLL_PERIOD_S, end_time))
 
-    def publish_forecast(self) -> None:
+    def publish_forecast(self, keeps_readings: bool = False) -> None:
         with run_in_foreground():
-            self.policy.share_publication(self._publisher.publish_state())
+            self.policy.share_publication(self._publisher.publish_state(keeps_readings))
