@@ -2,13 +2,13 @@
 
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from itertools import accumulate, pairwise
+from itertools import accumulate, chain, pairwise
 
 import numpy as np
 
 from splitcast.history.history import History
 from splitcast.schema.arrays import select_columns
-from splitcast.schema.readings import ReadingBlock
+from splitcast.schema.readings import ReadingBlock, resolve_aliases
 from splitcast.schema.time_grid import DAY_S, HOUR_S
 from splitcast.storage.readings.chunks import CHUNK_INTERVALS, select_times
 from splitcast.storage.readings.records import ChunkDigests
@@ -44,32 +44,41 @@ def read_spans(
     """Yield consecutive times of the chunks `indexes`, with all readings of each of `blocks`."""
     if not blocks:  # as at a large site's first start
         return
-    aliases = {alias for block in blocks for alias in block.aliases}
-    selection = _ColumnSelection([block.detector_ids for block in blocks])
-    alias_selection = _ColumnSelection([(*x.detector_ids, *x.aliases) for x in blocks])
-    chunk_limit = MAX_SPAN_READING_COUNT // (CHUNK_INTERVALS * max(len(alias_selection.keys), 1))
+    selection = _ColumnSelection(blocks)
+    chunk_limit = MAX_SPAN_READING_COUNT // (CHUNK_INTERVALS * max(selection.detector_count, 1))
     for run in _list_runs(indexes, min(max(chunk_limit, 1), MAX_CHUNKS_PER_TRANSACTION)):
         span_s = store.chunk_span_s
         span = range(max(run.start * span_s, times.start), min(run.stop * span_s, times.stop))
-        stored = filter(None, map(store.read_chunk_block, run))
-        chunks = [select_times(chunk, span.start, span.stop) for chunk in stored]
-        # Every detector has an alias, under which a store rarely has readings.
-        has_alias = not all(aliases.isdisjoint(chunk.detector_ids) for chunk in chunks)
-        yield span, (alias_selection if has_alias else selection).split_chunks(chunks)
+        stored = filter(None, [store.read_chunk_part(x, selection.copy_columns) for x in run])
+        yield span, selection.split_chunks([select_times(x, span.start, span.stop) for x in stored])
 
 
 class _ColumnSelection:
-    """Arranges chunks in the columns of `block_keys`, the ids of each block."""
+    """Arranges chunks in the columns of `blocks`."""
 
-    def __init__(self, block_keys: list[tuple[str, ...]]) -> None:
-        self._block_keys, self.keys = block_keys, [key for keys in block_keys for key in keys]
-        self._bounds = list(pairwise(accumulate(map(len, block_keys), initial=0)))
+    def __init__(self, blocks: Sequence[History]) -> None:
+        self._block_keys = [block.detector_ids for block in blocks]
+        self._keys = tuple(chain.from_iterable(self._block_keys))
+        self.detector_count = len(self._keys)
+        self._bounds = list(pairwise(accumulate(map(len, self._block_keys), initial=0)))
+        self._aliases = {alias: key for block in blocks for alias, key in block.aliases.items()}
         self._source_ids: tuple[str, ...] = ()
-        self._sources = np.full(len(self.keys), -1)
+        self._sources = np.full(len(self._keys), -1)
+
+    def copy_columns(self, chunk: ReadingBlock) -> ReadingBlock:
+        """Return the columns of all blocks, with the readings under their aliases."""
+        if chunk.detector_ids is not self._source_ids and chunk.detector_ids != self._source_ids:
+            # Every detector has an alias, under which a store rarely has readings.
+            chunk = resolve_aliases(chunk, self._aliases)
+            self._source_ids = chunk.detector_ids
+            columns = dict(zip(chunk.detector_ids, range(len(chunk.detector_ids)), strict=True))
+            self._sources = np.array([columns.get(key, -1) for key in self._keys])
+        values = {x: select_columns(y, self._sources, np.nan) for x, y in chunk.values.items()}
+        return ReadingBlock(chunk.timestamps.copy(), (), values)
 
     def split_chunks(self, chunks: list[ReadingBlock]) -> list[ReadingBlock]:
-        """Return one part of the consecutive `chunks` for each block."""
-        joined = _concatenate_rows(list(map(self._select_columns, chunks)), len(self.keys))
+        """Return one part for each block. `chunks` are consecutive results of `copy_columns`."""
+        joined = _concatenate_rows(chunks, len(self._keys))
         return [
             ReadingBlock(
                 joined.timestamps,
@@ -78,14 +87,6 @@ class _ColumnSelection:
             )
             for keys, (start, stop) in zip(self._block_keys, self._bounds, strict=True)
         ]
-
-    def _select_columns(self, chunk: ReadingBlock) -> ReadingBlock:
-        if chunk.detector_ids != self._source_ids:
-            self._source_ids = chunk.detector_ids
-            columns = dict(zip(chunk.detector_ids, range(len(chunk.detector_ids)), strict=True))
-            self._sources = np.array([columns.get(key, -1) for key in self.keys])
-        values = {x: select_columns(y, self._sources, np.nan) for x, y in chunk.values.items()}
-        return ReadingBlock(chunk.timestamps, (), values)
 
 
 def compare_chunks(

@@ -119,8 +119,9 @@ class Environment:
             stat = self._get_handle().stat()
         return stat["psize"] * (stat["branch_pages"] + stat["leaf_pages"] + stat["overflow_pages"])
 
-    def begin_read(self) -> AbstractContextManager[lmdb.Transaction]:
-        return self._begin_exclusive() if self._exclusive_reads else self._begin_snapshot()
+    def begin_read(self, buffers: bool = False) -> AbstractContextManager[lmdb.Transaction]:
+        """With `buffers`, values are views of the map, which nothing may use after the block."""
+        return (self._begin_exclusive if self._exclusive_reads else self._begin_snapshot)(buffers)
 
     @contextmanager
     def begin_read_with_log(
@@ -228,12 +229,12 @@ class Environment:
             self._marker.close()
 
     @contextmanager
-    def _begin_snapshot(self) -> Iterator[lmdb.Transaction]:
+    def _begin_snapshot(self, buffers: bool = False) -> Iterator[lmdb.Transaction]:
         with (
             self._read_lock,
             _translate_errors(self.directory),
             self._detect_commits() if self._is_read_only else nullcontext(),
-            self._get_handle().begin() as transaction,
+            self._get_handle().begin(buffers=buffers) as transaction,
         ):
             yield transaction
 
@@ -265,8 +266,11 @@ class Environment:
                 )
 
     @contextmanager
-    def _begin_exclusive(self) -> Iterator[lmdb.Transaction]:
-        with self._lock_handle() as handle, handle.begin(write=True) as transaction:
+    def _begin_exclusive(self, buffers: bool) -> Iterator[lmdb.Transaction]:
+        with (
+            self._lock_handle() as handle,
+            handle.begin(write=True, buffers=buffers) as transaction,
+        ):
             yield transaction
 
     @contextmanager

@@ -4,7 +4,7 @@ import os
 import threading
 import time
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -223,10 +223,13 @@ class ReadingStore:
             indexes = records.list_changed_indexes(changed_after, start)
         return [index for index in indexes if end is None or index * self.chunk_span_s < end]
 
-    def read_chunk_block(self, index: int) -> ReadingBlock | None:
-        with self.open_records() as records:
+    def read_chunk_part(
+        self, index: int, copy_part: Callable[[ReadingBlock], ReadingBlock]
+    ) -> ReadingBlock | None:
+        """`copy_part` gets views of the memory map, and so must return copies of its arrays."""
+        with self.open_records(buffers=True) as records:
             chunk = records.read_chunk(index)
-        return chunk.get_block() if chunk else None
+            return copy_part(chunk.get_block()) if chunk else None
 
     def read_chunk_digests(self, start: int, end: int) -> ChunkDigests:
         """Return a digest of each chunk that lies within `start` and `end`."""
@@ -321,9 +324,10 @@ class ReadingStore:
         return sum(len(block.timestamps) for block in self.read_blocks())
 
     @contextmanager
-    def open_records(self, is_read_only: bool = True) -> Iterator[Records]:
+    def open_records(self, is_read_only: bool = True, buffers: bool = False) -> Iterator[Records]:
         environment = self.environment
-        with environment.begin_read() if is_read_only else environment.begin_write() as transaction:
+        context = environment.begin_read(buffers) if is_read_only else environment.begin_write()
+        with context as transaction:
             prefetch = environment.prefetch_value if self._has_large_chunks else None
             records = Records(transaction, self._directory, self.interval_s, is_read_only, prefetch)
             yield records
