@@ -21,6 +21,7 @@ from splitcast.schema.time_grid import HOUR_S
 
 # From the newest screened row. Screening resumes from a recent checkpoint for any row in between.
 DEFERRABLE_ROW_OFFSETS = range(-15, 9)
+MAX_DEFERRED_VALUE_COUNT = 600  # of one write to a block; more cost as much as their screening
 MAX_LIMIT_AGE = 1  # in rows
 MIN_SAMPLE_ROW_COUNT, MIN_SAMPLE_COUNT = 12, 6  # from which a detector's limits are computed
 # Beyond the extremes of the samples' square roots: a share of their range, and one of the highest.

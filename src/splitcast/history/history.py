@@ -9,7 +9,7 @@ from weakref import WeakMethod
 
 import numpy as np
 
-from splitcast.history.deferral import DeferredReadings, start_deferral
+from splitcast.history.deferral import MAX_DEFERRED_VALUE_COUNT, DeferredReadings, start_deferral
 from splitcast.history.feed_health import FeedHealth
 from splitcast.history.periods import Period, mark_periods, resolve_annotations
 from splitcast.history.reports import (
@@ -505,6 +505,8 @@ class History:
 
     def _defer_readings(self, block: ReadingBlock) -> bool:
         """Return whether block is now deferred. The caller holds the write lock."""
+        if sum([array.size for array in block.values.values()]) > MAX_DEFERRED_VALUE_COUNT:
+            return False
         columns = self.get_columns(block.detector_ids)
         if self.exclusions or len({*columns}) < len(block.detector_ids):  # unknown or aliased ids
             (rows, values), columns = self._align_block(block), [*range(len(self.detector_ids))]

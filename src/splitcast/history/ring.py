@@ -1,6 +1,7 @@
 """A ring buffer of per-detector values, addressed by row number (timestamp // interval_s)."""
 
 import threading
+from collections import defaultdict
 from collections.abc import Sequence
 from typing import Any
 
@@ -127,27 +128,29 @@ def gather_columns(rings: Sequence[Ring], rows: Integers, columns: Sequence[Inte
 
     The rings have one capacity. This costs far less than a read of each.
     """
-    indices: dict[int, Integers | slice] = {}  # by latest_row
-    parts: dict[int, list[NDArray[Any]]] = {}  # by denominator
-    positions: dict[int, list[int]] = {}
+    indices: dict[int, Integers] = {}  # by latest_row
+    offsets: dict[tuple[int, int], Integers] = {}  # of those in a flat array, and by its width
+    parts: defaultdict[int, list[NDArray[Any]]] = defaultdict(list)  # by denominator
+    positions: defaultdict[int, list[int]] = defaultdict(list)
     count = 0
     for ring, ring_columns in zip(rings, columns, strict=True):
         with ring._lock:
-            if ring.latest_row not in indices:
-                indices[ring.latest_row] = ring._find_indices(rows.ravel())
-            values, ring_indices = ring._values, indices[ring.latest_row]
-            parts.setdefault(ring._denominator, []).extend(
-                [values[ring_indices, column] for column in ring_columns.tolist()]
-            )
-            positions.setdefault(ring._denominator, []).extend(
-                range(count, count := count + len(ring_columns))
-            )
-    gathered = np.empty((rows.size, count), np.float32)
+            (row_count, width), latest_row = ring._values.shape, ring.latest_row
+            if (ring_offsets := offsets.get((latest_row, width))) is None:
+                if latest_row not in indices:
+                    indices[latest_row] = np.asarray(ring._find_indices(rows.ravel())) % row_count
+                ring_offsets = offsets[latest_row, width] = indices[latest_row] * width
+            values, denominator = ring._values.ravel(), ring._denominator
+            for column in ring_columns.tolist():  # `take` is faster than an index of two axes
+                parts[denominator].append(values[column:].take(ring_offsets))
+                positions[denominator].append(count)
+                count += 1
+    gathered = np.empty((count, rows.size), np.float32)
     for denominator, items in parts.items():
-        stored = np.array(items).T
+        stored = np.array(items)
         decoded = _decode_values(stored, denominator) if denominator else stored
-        gathered[:, positions[denominator]] = decoded
-    return gathered.reshape(*rows.shape, count)
+        gathered[positions[denominator]] = decoded
+    return np.ascontiguousarray(gathered.T).reshape(*rows.shape, count)
 
 
 def _decode_values(codes: NDArray[np.uint16], denominator: int) -> Floats:

@@ -6,9 +6,9 @@ modules of formats other than CSV and JSON are imported on first use, since few 
 
 import codecs
 import re
-from collections.abc import Iterable
+import threading
+from collections.abc import Iterable, Sequence
 from dataclasses import replace
-from functools import lru_cache
 from typing import IO, TYPE_CHECKING
 
 import numpy as np
@@ -30,6 +30,7 @@ from splitcast.ingest.samples.spool import Spool, SpooledBlocks
 from splitcast.schema.quantities import UNSPECIFIED_UNIT, Quantity
 from splitcast.schema.readings import ReadingParts, sum_parts
 from splitcast.settings.site_configuration import SiteConfiguration
+from splitcast.system.caches import LastResultCache
 
 if TYPE_CHECKING:
     from splitcast.ingest.formats.datex_site_table import SiteTable
@@ -274,7 +275,10 @@ def create_site_parser(
     parameters, site_id = configuration.manifest.parameters, configuration.site_id
     is_default = not description.quantity
     description = structs.replace(description, quantity=description.quantity or parameters.target)
-    detectors = _get_detector_index(configuration.manifest.sites[site_id].detectors, site_id)
+    with _index_lock:  # the first posts of a large site would each build it
+        detectors = _index_cache.get_result(
+            (configuration.manifest.sites[site_id].detectors, site_id)
+        )
     zone = parameters.time_zone
     units: dict[Quantity, str] = {
         "speed": parameters.speed_unit,
@@ -294,7 +298,10 @@ def create_site_parser(
 
 
 # Requests can share a DetectorIndex, since only one with accepts_any changes.
-_get_detector_index = lru_cache(1)(DetectorIndex)
+_index_cache = LastResultCache[tuple[Sequence[str], str], DetectorIndex](
+    lambda key: DetectorIndex(*key)
+)
+_index_lock = threading.Lock()
 
 
 def _peek_head(stream: IO[bytes]) -> bytes:

@@ -47,6 +47,7 @@ PAGE_SIZE = 4096  # also the size from which an array gets an extent
 COMPARED_SIZE = 1024 * PAGE_SIZE
 # Linux caches a write as one folio, all of which a later write makes dirty.
 MAX_WRITE_SIZE = 16 * PAGE_SIZE
+MIN_CONCURRENT_SIZE = 1 << 20  # a smaller array is hashed in less time than regaining the GIL takes
 MIN_FREE_BYTES = 256 << 20  # beside the file, since the stores need the space more
 _PICKLED_NAMES = {"dtype", "ndarray", "scalar", "_reconstruct", "_frombuffer"}
 
@@ -332,6 +333,8 @@ class _File(io.FileIO):
 
 
 def _compute_digest(data: _Bytes | memoryview) -> bytes:
+    if len(data) < MIN_CONCURRENT_SIZE:
+        return xxhash.xxh3_128_digest(memoryview(data))  # type: ignore[arg-type]
     digest = xxhash.xxh3_128()
     digest.update(memoryview(data))  # type: ignore[arg-type]  # which releases the GIL
     return digest.digest()

@@ -35,6 +35,8 @@ from splitcast.worker.step_role import StepRole
 
 LOAD_TIMEOUT_S = 1.0
 MIN_BURST_POST_COUNT = 3  # concurrent ones, which a large site acknowledges before it loads them
+MAX_BURST_DELAY_S = 1.0  # of a load, after each of which all blocks may need a new forecast
+BURST_POLL_PERIOD_S = 0.02
 MAX_SHORT_POST_BYTES = 32_768  # parsed within a few milliseconds
 # Of this thread's request, until its first write. Its other writes have the stamp of that one.
 _JOB_ID = ContextVar("job_id", default=0)
@@ -67,6 +69,8 @@ class WorkerBackend:
             2, "loading"
         )  # one may screen old readings
         self._recent_thread = futures.ThreadPoolExecutor(1, "recent")  # which waits for no load
+        self._posting_thread_ids: set[int] = set()  # which may still be parsing
+        self._is_load_queued = False  # on that thread, and it has not begun
         observer = PostReporter(channel, period_guard, self.get_history)
         self.reading_service = ReadingService(
             readings, self.apply_operation, self.preview_operation, observer
@@ -80,8 +84,13 @@ class WorkerBackend:
                     block.screen_deferred_readings()
         _JOB_ID.set(request.job_id)
         is_short = request.body and len(request.body) <= MAX_SHORT_POST_BYTES
-        with nullcontext() if is_short else self.switch_interval.shorten_for_job():
-            return answer_worker_request(self, request)
+        if request.method == b"POST":
+            self._posting_thread_ids.add(threading.get_ident())
+        try:
+            with nullcontext() if is_short else self.switch_interval.shorten_for_job():
+                return answer_worker_request(self, request)
+        finally:
+            self._posting_thread_ids.discard(threading.get_ident())
 
     def get_history(self) -> SiteHistory:
         return self._runtime.loader.history
@@ -113,10 +122,10 @@ class WorkerBackend:
                 result = self.writer.apply_operation(operation, _JOB_ID.get())
             _JOB_ID.set(0)
             version = self._readings.written_version
-            is_large = len(self.get_history().blocks) >= MIN_SCATTERED_BLOCK_COUNT
-            if is_large and len(self._runtime.writing_thread_ids) >= MIN_BURST_POST_COUNT:
-                # One load then takes all posts that were stored during the previous one.
-                self._recent_thread.submit(self._load_queued_write, version)
+            if len(self.get_history().blocks) >= MIN_SCATTERED_BLOCK_COUNT and self._is_burst():
+                if not self._is_load_queued:
+                    self._is_load_queued = True
+                    self._recent_thread.submit(self._load_burst, time.monotonic())
                 return result
             is_loaded = self._runtime.load_recent_writes()
         finally:
@@ -134,7 +143,16 @@ class WorkerBackend:
                 return [None] * len(operations)
             return self._local_writer.apply_operations(operations)
 
-    def _load_queued_write(self, version: int) -> None:
+    def _is_burst(self) -> bool:
+        thread_ids = self._posting_thread_ids | self._runtime.writing_thread_ids
+        return len(thread_ids) >= MIN_BURST_POST_COUNT
+
+    def _load_burst(self, start_time: float) -> None:
+        """Load all posts that are stored when the burst ends, or after MAX_BURST_DELAY_S."""
+        while self._is_burst() and time.monotonic() < start_time + MAX_BURST_DELAY_S:
+            time.sleep(BURST_POLL_PERIOD_S)
+        self._is_load_queued = False
+        version = self._readings.written_version
         is_loaded = self._runtime.load_recent_writes()
         if not self._runtime.loader.has_version(version):  # the store keeps only its newest writes
             self._loading_thread.submit(self._runtime.load_readings)

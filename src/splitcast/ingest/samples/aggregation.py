@@ -1,7 +1,7 @@
 """Turns valid samples into matrices with one reading per detector and time."""
 
 from collections.abc import Iterator, Sequence
-from itertools import compress, pairwise
+from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
@@ -60,7 +60,7 @@ def build_blocks(
 ) -> Iterator[tuple[Samples, ReadingBlock, Cells]]:
     """Yield sorted `samples` in matrices of bounded size, none of which splits an interval."""
     is_present = np.bincount(samples["detector"]) > 0
-    present_ids = tuple(compress(detector_ids, is_present.tolist()))
+    present_ids = tuple(map(detector_ids.__getitem__, is_present.nonzero()[0].tolist()))
     columns, times = (is_present.cumsum() - 1)[samples["detector"]], samples["timestamp"]
     is_new_row = np.ones(len(times), np.bool_)
     is_new_row[1:] = times[1:] != times[:-1]

@@ -27,9 +27,9 @@ class DetectorIndex:
         self._indexes = TextIndex((key, index) for index, key in enumerate(known_ids))
 
     @property
-    def detector_ids(self) -> list[str]:
+    def detector_ids(self) -> Sequence[str]:
         """By index: known_ids, and the other valid ids that have occurred."""
-        return list(self._indexes)
+        return list(self._indexes) if self._accepts_any else self.known_ids
 
     def accepts_id(self, text: str) -> bool:
         """Return whether `text` is a valid id, without adding it to `detector_ids`."""

@@ -5,15 +5,16 @@ Such a post is applied to only the cells that it covers, and its new layers beco
 replaces them. journal/large-history.md has the gain.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from dataclasses import dataclass
+from itertools import count
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
 from splitcast.schema.readings import ReadingBlock
-from splitcast.storage.readings.chunks import Chunk, select_times
+from splitcast.storage.readings.chunks import select_times
 from splitcast.storage.readings.layers import Layer, combine_layers
 from splitcast.storage.readings.records import MAX_INDEX, Records
 from splitcast.storage.readings.stamps import decode_chunk, encode_chunk, find_newest_stamp
@@ -27,7 +28,8 @@ MAX_POSTED_CHUNK_COUNT = 2  # a post to more would only displace its own appendi
 
 class _IndexedLayer(NamedTuple):
     layer: Layer
-    detector_ids: frozenset[str]
+    block: ReadingBlock  # of its content
+    columns: dict[str, int]  # by detector id
     last_timestamp: int  # of its appendix, or MAX_INDEX in the base
 
 
@@ -61,11 +63,9 @@ def select_covered_layers(
     block = new_layers[0].content.get_block()
     start, detector_ids, covered = block.timestamps.item(0), {*block.detector_ids}, []
     layers = [item for item in layers if item.last_timestamp >= start]
-    if (alias_ids := {*aliases}) and not all(alias_ids.isdisjoint(x.detector_ids) for x in layers):
+    if aliases and not all(aliases.keys().isdisjoint(item.columns.keys()) for item in layers):
         return None  # the write renames those columns
-    for layer, stored_ids, _ in layers:
-        if detector_ids.isdisjoint(stored_ids) or not _has_common_cell(layer.content, block):
-            continue
+    for layer in (item.layer for item in layers if _has_common_cell(item, block, detector_ids)):
         stored = decode_chunk(layer.content)
         if content := encode_chunk(stored.align_cells(block), layer.content.imported):
             if find_newest_stamp(content) >= find_newest_stamp(new_layers[0].content):
@@ -102,10 +102,11 @@ def _read_appendable_layers(
         layers = records.read_base_layers(index, base)
         if any(item.period_s > 0 for item in layers):  # a sum depends on more than the post's cells
             return None
-        chunk = _AppendedChunk(base.version, 0, _index_layers(layers, MAX_INDEX))
+        chunk = _AppendedChunk(base.version, 0, [_index_layer(x, MAX_INDEX) for x in layers])
         appendices = records.read_appendices(index)
     for appendix in appendices:
-        chunk.layers += _index_layers(appendix.list_layers(), appendix.content.get_last_timestamp())
+        last_timestamp = appendix.content.get_last_timestamp()
+        chunk.layers += [_index_layer(item, last_timestamp) for item in appendix.list_layers()]
         chunk.appendix_count += 1
     if newest:
         cache[index] = chunk
@@ -114,19 +115,18 @@ def _read_appendable_layers(
     return chunk.layers
 
 
-def _index_layers(layers: list[Layer], last_timestamp: int) -> list[_IndexedLayer]:
-    return [
-        _IndexedLayer(item, frozenset(item.content.get_block().detector_ids), last_timestamp)
-        for item in layers
-    ]
+def _index_layer(layer: Layer, last_timestamp: int) -> _IndexedLayer:
+    block = layer.content.get_block()
+    return _IndexedLayer(layer, block, dict(zip(block.detector_ids, count())), last_timestamp)
 
 
-def _has_common_cell(content: Chunk, block: ReadingBlock) -> bool:
-    """Return whether content has a value or a tombstone of block's detectors in its span."""
+def _has_common_cell(item: _IndexedLayer, block: ReadingBlock, detector_ids: Set[str]) -> bool:
+    """Return whether item has a value or a tombstone of detector_ids in the span of block."""
     start, end = block.timestamps.item(0), block.timestamps.item(-1) + 1
-    if content.get_last_timestamp() < start or content.get_first_timestamp() >= end:
+    timestamps = item.block.timestamps
+    if timestamps.item(-1) < start or timestamps.item(0) >= end:
         return False
-    stored, detector_ids = content.get_block(), {*block.detector_ids}
-    columns = [column for column, key in enumerate(stored.detector_ids) if key in detector_ids]
-    arrays = select_times(stored, start, end).values.values()
+    if not (columns := [item.columns[key] for key in item.columns.keys() & detector_ids]):
+        return False
+    arrays = select_times(item.block, start, end).values.values()
     return not all(np.isnan(array[:, columns]).all() for array in arrays)

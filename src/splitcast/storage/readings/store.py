@@ -57,6 +57,7 @@ MAX_READINGS_PER_TRANSACTION = 350_000  # 4.2 MB with three quantities
 MAX_READ_BYTES = 4 << 20  # after which a read ends its transaction
 MAX_MAPPED_CHUNK_COUNT = 16
 MAX_KEPT_WRITE_COUNT, MAX_KEPT_WRITE_BYTES = 32, 1 << 20  # beside the newest one
+LARGE_SITE_WRITE_FACTOR = 8  # of both limits, so that a burst needs no pass over large chunks
 RESTORED_SCREENING_FILE = "screening-restored.msgpack"  # the next history starts with it
 
 
@@ -149,8 +150,9 @@ class ReadingStore:
 
     def _keep_write(self, version: int, write: Chunk) -> None:
         with self._writes_lock:
-            sizes = self._write_sizes
-            while len(sizes) > MAX_KEPT_WRITE_COUNT or sum(sizes.values()) > MAX_KEPT_WRITE_BYTES:
+            sizes, factor = self._write_sizes, LARGE_SITE_WRITE_FACTOR**self._has_large_chunks
+            max_count, max_bytes = factor * MAX_KEPT_WRITE_COUNT, factor * MAX_KEPT_WRITE_BYTES
+            while len(sizes) > max_count or sum(sizes.values()) > max_bytes:
                 del sizes[oldest := min(sizes)]
                 self._writes.pop(oldest, None)
             self._writes[version], sizes[version] = write, write.count_value_bytes()
