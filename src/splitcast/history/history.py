@@ -234,7 +234,7 @@ class History:
     def create_empty_copy(self) -> "History":
         """Return a history without readings, with the same detectors, links and annotations."""
         other = History(self.parameters, self.detector_ids, (), self.aliases)
-        other.set_nearby(self.nearby)
+        other._readings.set_nearby(self.nearby)
         other.set_annotations(self.annotations)
         return other
 

@@ -68,6 +68,12 @@ class _Index(Struct):
     free_extents: list[_Extent]
 
 
+class VerifiedFile(NamedTuple):
+    key: bytes
+    file: io.FileIO
+    content: _Index
+
+
 class HistoryFile:
     """Saves and maps the readings of one block. Only one thread at a time may use it."""
 
@@ -89,19 +95,34 @@ class HistoryFile:
         self.has_current_context = False  # the last loaded readings had its annotations and links
         self._mapped: tuple[io.FileIO, _Index] | None = None
 
-    def load_readings(self, block: History) -> ChunkDigests | None:
-        """Give the saved readings to the unused `block`. Return None if there are no valid ones."""
+    def verify_files(self, block: History) -> VerifiedFile | None:
+        """Return None unless they are valid for `block`. It hardly needs the GIL."""
         self._mapped = None
         try:
-            content = self.index_path.read_bytes()
-            if compute_checksum(content[CHECKSUM_SIZE:]) != content[:CHECKSUM_SIZE]:
+            content, key = memoryview(self.index_path.read_bytes()), self._compute_key(block)
+            if compute_checksum(payload := content[CHECKSUM_SIZE:]) != content[:CHECKSUM_SIZE]:
                 return None
-            if not content[CHECKSUM_SIZE:].startswith(key := self._compute_key(block)):
+            if payload[: len(key)] != key:
                 return None
-            index = msgpack.decode(content[CHECKSUM_SIZE + len(key) :], type=_Index)
+            index = msgpack.decode(payload[len(key) :], type=_Index)
             file = _open_locked(self._data_path, os.O_RDWR)
-            if not _verify_extents(file, [*index.ring_extents, *index.other_extents]):
-                return None
+            is_valid = _verify_extents(file, [*index.ring_extents, *index.other_extents])
+        except OSError:
+            return None
+        return VerifiedFile(key, file, index) if is_valid else None
+
+    def load_readings(
+        self, block: History, verified: VerifiedFile | None = None
+    ) -> ChunkDigests | None:
+        """Give the saved readings to the unused `block`. Return None if there are no valid ones.
+
+        `verified` is an unused result of `verify_files`, which is otherwise called.
+        """
+        verified = verified or self.verify_files(block)
+        if verified is None or verified.key != self._compute_key(block):
+            return None
+        _, file, index = verified
+        try:
             readings = _map_readings(file, index, block.grid)
         except OSError:
             return None

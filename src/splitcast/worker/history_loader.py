@@ -39,7 +39,7 @@ from splitcast.storage.readings.store import ReadingStore
 from splitcast.system.foreground import take_turns
 from splitcast.worker.history_block_state import BlockState, count_values, have_common_time, is_near
 from splitcast.worker.history_builder import build_blocks, derive_block, run_builder_processes
-from splitcast.worker.history_file import HistoryFile, delete_other_files
+from splitcast.worker.history_file import HistoryFile, VerifiedFile, delete_other_files
 from splitcast.worker.history_reader import (
     compare_chunks,
     find_window_times,
@@ -64,6 +64,8 @@ MAX_PENDING_VALUE_COUNT = 32_000_000  # of old readings; the blocks with more ar
 MIN_PARALLEL_READING_COUNT = 20_000_000  # fewer take a few seconds in one process
 MAX_STARTING_CHUNK_COUNT = 200  # that a large site compares with a block's file before it serves
 LOADING_THREAD_COUNT = 4
+
+_Verifications = dict[History, Future[VerifiedFile | None]]
 
 logger = logging.getLogger(__name__)
 
@@ -124,7 +126,7 @@ class HistoryLoader:
             self._find_future_timestamp()
         self._recent_version = self._loaded_version  # load_recent_writes skips those up to it
         self._build_steps: Iterator[None] = iter(())  # what load_first_blocks has left
-        self._first_candidates: Future[list[_Candidate]] | None = None
+        self._first_verifications: _Verifications = {}
         self._applied_version = 0  # the last one that load_recent_writes has added completely
         for block in history.blocks:
             if not (state := previous and previous._states.get(block)):
@@ -206,16 +208,13 @@ class HistoryLoader:
     def start_reading_files(self) -> None:
         """Verify a large site's files in the background, until `load_first_blocks` needs them."""
         if len(blocks := self._list_unloaded_blocks()) > LOADING_THREAD_COUNT:
-            executor = ThreadPoolExecutor(1, "history-file")
-            self._first_candidates = executor.submit(self._read_files, blocks)
-            executor.shutdown(wait=False)
+            self._first_verifications = self._verify_files(blocks)
 
     def load_first_blocks(self, after_span: Callable[[], object] = lambda: None) -> None:
         """Load the blocks that need little time. `update_blocks` waits for the others."""
         with self._locks.building:
             blocks = self._list_unloaded_blocks()
-            started, self._first_candidates = self._first_candidates, None
-            candidates = started.result() if started else self._read_files(blocks)
+            candidates = self._read_files(blocks)
             if is_large := self._is_large(blocks):
                 self._adopt_without_screening(candidates, after_span)
             else:
@@ -426,13 +425,23 @@ class HistoryLoader:
     def _load_files(self, blocks: Sequence[History], after_span: Callable[[], object]) -> None:
         self._adopt_candidates(self._read_files(blocks), after_span)
 
-    def _read_files(self, blocks: Sequence[History]) -> list[_Candidate]:
-        def load_file(block: History) -> _Candidate | None:
-            digests = self._states[block].file.load_readings(history := block.create_empty_copy())
-            return None if digests is None else _Candidate(block, history, digests, True)
+    def _verify_files(self, blocks: Sequence[History]) -> _Verifications:
+        """Start it on other threads, which would slow each other down if they also unpickled."""
+        executor = ThreadPoolExecutor(LOADING_THREAD_COUNT, "history-file")
+        futures = {x: executor.submit(self._states[x].file.verify_files, x) for x in blocks}
+        executor.shutdown(wait=False)
+        return futures
 
-        with ThreadPoolExecutor(LOADING_THREAD_COUNT, "history-file") as executor:
-            return list(filter(None, executor.map(load_file, blocks)))
+    def _read_files(self, blocks: Sequence[History]) -> list[_Candidate]:
+        futures, self._first_verifications = self._first_verifications, {}
+        futures |= self._verify_files([block for block in blocks if block not in futures])
+        candidates = []
+        for block in blocks:
+            if verified := futures.pop(block).result():
+                history, file = block.create_empty_copy(), self._states[block].file
+                if (digests := file.load_readings(history, verified)) is not None:
+                    candidates.append(_Candidate(block, history, digests, True))
+        return candidates
 
     def _adopt_without_screening(
         self, candidates: list[_Candidate], after_span: Callable[[], object]
