@@ -13,6 +13,7 @@ from splitcast.storage.readings.operations import StoreReadings
 from splitcast.storage.readings.store import MAX_KEPT_WRITE_COUNT, ReadingStore
 from splitcast.worker import history_block_state, history_loader, worker_backend
 from splitcast.worker.worker_backend import WorkerBackend
+from tests.support.cluster import wait_until
 from tests.support.readings import START
 from tests.worker.test_history_blocks import (
     DETECTOR_IDS,
@@ -225,3 +226,27 @@ def test_deferred_values_equal_those_that_screening_stores(tmp_path, target):
             expected = np.stack([stored[quantity] for quantity in deferred.quantities], 1)
             np.testing.assert_array_equal(deferred.stored, expected)
     assert deferral_count > 30
+
+
+def test_burst_is_loaded_once_after_its_last_post(site, backend, monkeypatch):
+    monkeypatch.setattr(worker_backend, "MAX_BURST_DELAY_S", 60)
+    backend._runtime.load_recent_writes = load = MagicMock(wraps=site.loader.load_recent_writes)
+    backend._posting_thread_ids |= set(range(worker_backend.MIN_BURST_POST_COUNT))
+    try:
+        for keys in PARTITION:
+            block = generate_readings(site.generator, [site.row_count], keys)
+            backend.apply_operation(StoreReadings(time=START, block=block))
+        assert not load.called
+    finally:
+        backend._posting_thread_ids.clear()
+    backend._recent_thread.shutdown()
+    assert load.call_count == 1 and site.loader.has_version(site.store.get_version())
+
+
+def test_endless_burst_is_loaded_too(site, backend, monkeypatch):
+    monkeypatch.setattr(worker_backend, "MAX_BURST_DELAY_S", 0.05)
+    backend._posting_thread_ids |= set(range(worker_backend.MIN_BURST_POST_COUNT))
+    for row in range(site.row_count, site.row_count + 2):
+        block = generate_readings(site.generator, [row])
+        backend.apply_operation(StoreReadings(time=START, block=block))
+        wait_until(lambda: site.loader.has_version(site.store.get_version()))
