@@ -234,7 +234,7 @@ class Environment:
             self._read_lock,
             _translate_errors(self.directory),
             self._detect_commits() if self._is_read_only else nullcontext(),
-            self._get_handle().begin(buffers=buffers) as transaction,
+            self._get_handle().begin(buffers=buffers) as transaction,  # type: ignore[call-overload]
         ):
             yield transaction
 
@@ -269,7 +269,7 @@ class Environment:
     def _begin_exclusive(self, buffers: bool) -> Iterator[lmdb.Transaction]:
         with (
             self._lock_handle() as handle,
-            handle.begin(write=True, buffers=buffers) as transaction,
+            handle.begin(write=True, buffers=buffers) as transaction,  # type: ignore[call-overload]
         ):
             yield transaction
 
