@@ -75,6 +75,10 @@ def write_trees():
 
 
 def install_timers():
+    # A timed function cannot be pickled.
+    importlib.import_module("splitcast.compiler.program_cache").ProgramCache.save_new_programs = (
+        lambda _: None
+    )
     for name in PACKAGES.split():
         package = importlib.import_module(f"splitcast.{name}")
         for module in pkgutil.walk_packages(package.__path__, f"{package.__name__}."):

@@ -197,6 +197,26 @@ def test_arrays_that_change_size_or_rest_are_restored_bit_for_bit(tmp_path):
             assert store.load().checkpoint == checkpoint
 
 
+def test_insertion_into_an_integer_array_takes_one_page_and_is_restored(tmp_path, monkeypatch):
+    generator, write_sizes = np.random.default_rng(0), []
+    pools = generator.integers(0, 2**62, 2000)
+    monkeypatch.setattr(os, "pwrite", pwrite := Mock(wraps=os.pwrite))
+    for first_step in (1, 21, 41):
+        with closing(CheckpointStore(tmp_path, max_logged_steps=12)) as store:
+            for step in range(first_step, first_step + 20):
+                indexes = generator.integers(0, len(pools), 10)
+                pools = np.insert(pools, indexes, generator.integers(0, 2**62, 10))
+                arrays = pack_arrays({} if step == 50 else {"pools.0": pools})
+                checkpoint = replace(build_step(step).checkpoint, model_state=arrays)
+                pwrite.reset_mock()
+                store.save([replace(build_step(step), checkpoint=checkpoint)])
+                write_sizes.append(max(len(call.args[1]) for call in pwrite.call_args_list))
+                assert store.load().checkpoint == checkpoint
+                assert store.read_audit_records()[-1] == build_step(step).audit_record
+    # The array is whole in the first entry of each of the 6 logs, and after its absence.
+    assert sum(size > PAGE_SIZE for size in write_sizes) == 7
+
+
 def generate_trained_steps(block_count, block_size, neighbor_count):
     """Each step updates a few blocks as the optimizer does. Some are replaced, or change twice."""
     generator = np.random.default_rng(0)

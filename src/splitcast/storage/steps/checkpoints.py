@@ -52,6 +52,7 @@ AUDIT_PREFIX = b"audit:"
 ARRAY_PREFIX = b"model:"
 BASE_KEY = b"base"  # a random id of the LMDB commit
 READINGS_KEY = b"readings"
+PATCHED_DTYPE = "<i8"  # of the pool ledger, whose changes insert a few entries
 
 Record = TypeVar("Record")
 _encode_record = msgspec.msgpack.Encoder().encode
@@ -93,6 +94,8 @@ class _Content:
             self.checksums[name] = PackedArray(array.dtype, array.shape, get_checksum(data))
             if previous and (update := find_update(previous.data, data)):
                 logged[key], updates[key] = data, update
+            elif previous and previous.dtype == PATCHED_DTYPE and key in logged:
+                patches[key], logged[key] = encode_patch(logged[key], data), data
             else:
                 records[key] = bytes(data)
         if state.checkpoint:
@@ -295,8 +298,9 @@ class CheckpointStore:
             for key in entry.records:
                 buffers.pop(key, None)
                 decoders.pop(key, None)
-            for key, patch in entry.patches.items() if STATE_KEY in replayed_prefixes else ():
-                records[key] = decode_patch(records[key], patch)
+            for key, patch in entry.patches.items():
+                if key.startswith(replayed_prefixes):
+                    records[key] = decode_patch(records[key], patch)
             try:
                 for key, update in entry.updates.items() if with_arrays else ():
                     buffers[key] = buffers.get(key) or bytearray(get_value(key))
