@@ -107,7 +107,7 @@ def main(site_count, size, rate, minute_count, base_port):
         posts, timeline = feed.wait_for_posts(), load_timeline(record_directory)
         summary = summarize_histogram(build_histogram(timeline.requests)) | {
             "post_count": len(posts),
-            "failed_post_count": sum(bool(post.error) for post in posts),
+            "failed_posts": Counter(post.error for post in posts if post.error),
             "violations": {
                 finding.description: int(finding.violation_count)
                 for finding in check_responses(timeline)
