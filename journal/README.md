@@ -172,6 +172,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [The promise check of 0.7.0](promise-check-0.7.0.md)
 - [The promises under the national load, with faults](national-faults.md)
 - [Checking the promises on real machines](real-machine-verification.md)
+- [0.7.0 on several machines](several-machines.md)
 
 ## Releases
 

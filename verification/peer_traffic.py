@@ -17,6 +17,7 @@ from pathlib import Path
 import click
 import numpy as np
 
+from verification.clock import OFFSET_US, measure_offset_us
 from verification.region import Region, list_replicas, load_region
 
 PACKET_DTYPE = np.dtype([("time", "<f8"), ("site_index", "<u4"), ("size", "<u4")])
@@ -72,9 +73,11 @@ def capture_packets(region: Region, host: str, path: Path) -> None:
             frame_count = max(1, math.ceil(payload_size / (MTU - header_size)))
             size = payload_size + frame_count * (header_size + ETHERNET_HEADER_SIZE)
             seconds, microseconds = struct.unpack("ll", ancillary[0][2])
+            # On the record's clock, since a step of the wall clock would fold two windows into one.
+            sent_at = seconds + microseconds / 1e6 + (OFFSET_US - measure_offset_us()) / 1e6
             dialers = by_destination.get((packet[16:20], destination_port), [])
             for site_index in by_source.get((packet[12:16], source_port), dialers):
-                file.write(struct.pack("<dII", seconds + microseconds / 1e6, site_index, size))
+                file.write(struct.pack("<dII", sent_at, site_index, size))
 
 
 def get_largest_window(times: np.ndarray, sizes: np.ndarray, window_s: float) -> tuple[int, float]:
