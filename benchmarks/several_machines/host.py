@@ -69,7 +69,10 @@ def change_detectors(
         delay_s = start_at + FIRST_CHANGE_DELAY_S + index * CHANGE_PERIOD_S - get_time()
         if change.site_id in local_ids and delay_s > 0:
             time.sleep(delay_s)
+            clock_error_s = time.time() - get_time()  # the editor reads the wall clock
             editor.apply_change(change)
+            change.started_at -= clock_error_s
+            change.completed_at -= clock_error_s
             append_events(record_directory, [Result("change", asdict(change))], host)
 
 

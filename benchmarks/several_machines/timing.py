@@ -34,16 +34,17 @@ def format_phase(name: str, durations_s: dict[str, float], site_durations_s: lis
 
 
 def format_step_phase(timeline: Timeline) -> str:
-    """A step lasts from its start on the region's clock until a response first has it.
+    """A step lasts from the region's first response that has it until the site's first.
 
     A host's figure is the median, over the steps, of its last site.
     """
-    region, delays_s = timeline.region, defaultdict(lambda: defaultdict(list))
+    sightings, starts, delays_s = [], {}, defaultdict(lambda: defaultdict(list))
     for site in timeline.sites.values():
         steps, indexes = np.unique(site.responses["step"], return_index=True)
-        times = site.received_at[indexes] - region.created_at - steps * region.step_period_s
-        for step, delay_s in zip(steps[1:].tolist(), times[1:].tolist(), strict=True):
-            delays_s[site.site.host][step].append(delay_s)
+        pairs = zip(site.received_at[indexes[1:]].tolist(), steps[1:].tolist(), strict=True)
+        sightings += [(time, step, site.site.host) for time, step in pairs]
+    for time, step, host in sorted(sightings):
+        delays_s[host][step].append(time - starts.setdefault(step, time))
     medians_s = {host: np.median([*map(max, x.values())]) for host, x in delays_s.items()}
     all_delays_s = [x for host in delays_s.values() for values in host.values() for x in values]
     return format_phase("a step, until served", medians_s, all_delays_s)
