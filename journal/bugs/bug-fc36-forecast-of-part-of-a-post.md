@@ -21,3 +21,5 @@ The site's version and `latest_reading` advance after a post's last block. An im
 The adjustments of a disruption and the provisional corrections still read a few of the newest means without the lock. They reach no embedding.
 
 **Tests.** tests/engine/test_concurrent_posts.py, of which two cases failed before.
+Afterward, all 1,304 values matched in `verification.harness DIR --sites 6 --uneven --values no-fault=60 pause-tenth kill-workers no-fault=60`. At the earlier rate that is weak evidence.
+That run shared two CPUs with other work, and P8 failed in 6 of 22 cases, with as few as 59% of the updates. No earlier version ran beside it.
