@@ -2,7 +2,7 @@
 
     python -m benchmarks.large_site --detectors 200,2000,20000,40000 --site-cpus 0-3
 
-The site and its neighbors run on --site-cpus. A size takes about 7 minutes, and 1 MB of disk per
+The site and its neighbors run on --site-cpus. A size takes about 7 minutes, and 1.3 MB of disk per
 detector. The last line is JSON.
 """
 
@@ -171,7 +171,7 @@ def measure_site(
                 ).compute_detector_rate(
                     list_saved_steps(read_audit(hub)), list_blocks(manifest, hub.site_id), live_ids
                 )
-                figures |= operator.time_tools()
+                figures |= operator.time_tools(options["has_backup"])
                 figures["failed_operation_count"] = operator.failure_count
                 feed.request_stop()
                 figures |= summarize_posts(feed.wait_for_posts(), times)
@@ -186,6 +186,9 @@ def measure_site(
 @click.option("--neighbors", "neighbor_count", default=6, help="Each has 10 detectors.")
 @click.option("--posts", default=national.HUB_POST_COUNT, help="Posts per minute.")
 @click.option("--road-posts", "by_road", is_flag=True, help="Give each post one road segment.")
+@click.option(
+    "--backup/--no-backup", "has_backup", default=True, help="It needs 0.8 MB more per detector."
+)
 @click.option("--site-cpus", type=parse_cpu_list, default="0-3", metavar="LIST")
 @click.option("--base-port", default=20000, help="First port of a new region.")
 @click.option("--keep", "directory", type=Path, help="Keep the regions here, for later runs.")

@@ -71,16 +71,17 @@ class Operator:
             self._report_failure(f"adding a detector: {change.problem}")
         return change.completed_at - change.started_at
 
-    def time_tools(self) -> dict[str, float]:
+    def time_tools(self, has_backup: bool) -> dict[str, float]:
         """Return the seconds of each command and query. Those of /v1 are the dashboard's."""
         day = format_timestamp(self._now - DAY_S), format_timestamp(self._now)
         backup_path, detector = self._directory / "backup", quote(self._detector_ids[0])
         durations_s = {
             "doctor_s": self._run_command("doctor", check=False),
             "export_day_s": self._run_command("export", "--start", day[0], "--end", day[1]),
-            "backup_s": self._run_command("backup", backup_path),
         }
-        backup_path.unlink(missing_ok=True)
+        if has_backup:
+            durations_s["backup_s"] = self._run_command("backup", backup_path)
+            backup_path.unlink(missing_ok=True)
         settings = tomllib.loads(Path(self._hub.directory, "site.toml").read_text())
         queries = f"archive?detectors={detector}", f"series?detector={detector}"
         for query in ("detectors", "actuals", *queries):
