@@ -1,3 +1,4 @@
+import random
 from contextlib import ExitStack, closing
 
 import pytest
@@ -6,6 +7,7 @@ from msgspec import msgpack
 from splitcast.engine.checkpoint import AuditRecord, Checkpoint, PackedArray
 from splitcast.errors import CorruptStoreError
 from splitcast.replica.commands import (
+    ChangeReadings,
     CheckpointEncoder,
     RecordAudit,
     decode_checkpoint,
@@ -15,8 +17,10 @@ from splitcast.replica.stores import TRANSFER_DIRECTORY, StoreAccess
 from splitcast.replication.applier import ApplyEntries, InstallSnapshot
 from splitcast.replication.messages import Entry, Step
 from splitcast.storage.common.deltas import PartsCoder
+from splitcast.storage.readings.operations import DeleteReadings, encode_operation
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.storage.steps.checkpoints import BASE_KEY, CheckpointStore
+from tests.worker.test_group_commit import generate_post, read_items
 
 
 @pytest.fixture
@@ -75,3 +79,25 @@ def test_snapshot_replaces_a_corrupt_checkpoint_store_and_has_the_screening_stat
     assert (checkpoints.directory / "lock.mdb").exists()  # a start on a full disk needs it
     assert checkpoints.verify_content() == 2
     assert (tmp_path / "r2/screening.msgpack").read_bytes() == b"state"
+
+
+@pytest.mark.parametrize("extra", [None, "deletion", "undecodable"])
+@pytest.mark.parametrize("seed", range(2))
+def test_posts_of_one_job_share_a_commit_and_equal_single_ones(open_stores, seed, extra):
+    choice, entries = random.Random(seed), []
+    for number in range(1, 13):
+        post = generate_post(choice, number)
+        change = ChangeReadings(f"id{number // 2}", encode_operation(post))
+        entries += [Entry(1, msgpack.encode(change)), build_entry(number)]
+    if extra:
+        fields = {"time": 0, "change_id": "0a", "description": "", "start": 0, "end": 1 << 40}
+        deletion = encode_operation(DeleteReadings(**fields))
+        change = ChangeReadings("extra", deletion if extra == "deletion" else b"\x80")
+        entries.insert(10, Entry(1, msgpack.encode(change)))
+    (grouped, _), (single, _), expected = open_stores("r1"), open_stores("r2"), {}
+    for index, entry in enumerate(entries, 1):
+        expected = single.run_job(ApplyEntries(index, [entry], False)).results | expected
+    assert grouped.run_job(ApplyEntries(1, entries, False)).results == expected
+    assert grouped.run_job(ApplyEntries(1, entries, False)).results == {}
+    assert read_items(grouped._readings) == read_items(single._readings)
+    assert (grouped._readings.environment.get_commit_id() == 1) == (extra is None)

@@ -7,7 +7,7 @@ import logging
 import shutil
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
 from itertools import chain
 from pathlib import Path
@@ -39,7 +39,7 @@ from splitcast.storage.common.checksums import add_checksum, verify_checksum
 from splitcast.storage.common.environment import DATA_FILE
 from splitcast.storage.readings.loss_report import LOSS_FILE
 from splitcast.storage.readings.migration import needs_earlier_release
-from splitcast.storage.readings.operations import decode_operation
+from splitcast.storage.readings.operations import StoreReadings, decode_operation
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.storage.steps.checkpoints import AUDIT_RECORD_LIMIT, CheckpointStore
 from splitcast.system.files import PRIVATE_MODE, replace_file, sync_directory
@@ -51,6 +51,7 @@ HEADER_FILE = "header"
 READINGS_FILE = f"readings/{DATA_FILE}"
 SNAPSHOT_FILES = (HEADER_FILE, READINGS_FILE)
 STATE_FILES = (SCREENING_FILE, LOSS_FILE)  # what a replica cannot derive from the stores
+STORE_ERRORS = (StorageError, StoreRemovedError, OSError, MemoryError)  # of one replica alone
 
 logger = logging.getLogger(__name__)
 
@@ -133,9 +134,10 @@ class StoreAccess:
 
     def _apply_entries(self, first_index: int, entries: list[Entry]) -> dict[str, bytes]:
         """Return the first result of each command id."""
-        results: dict[str, bytes] = {}
-        for index, entry in enumerate(entries, first_index):
-            match COMMAND_DECODER.decode(entry.command) if entry.command else None:
+        commands = [COMMAND_DECODER.decode(x.command) if x.command else None for x in entries]
+        results = self._apply_posts(first_index, commands)
+        for index, (entry, command) in enumerate(zip(entries, commands, strict=True), first_index):
+            match command:
                 case RecordAudit(record, earlier_records):
                     self._audit_records[index] = [*earlier_records, record]
                     self._unflushed_step = entry.step or self._unflushed_step
@@ -152,6 +154,26 @@ class StoreAccess:
                     results[command_id] = b""
         self._applied_index = first_index + len(entries) - 1
         return results
+
+    def _apply_posts(self, first_index: int, commands: Sequence[object]) -> dict[str, bytes]:
+        """Apply the changes among `commands` in one transaction, if they are several posts."""
+        changes = {
+            x: y for x, y in enumerate(commands, first_index) if isinstance(y, ChangeReadings)
+        }
+        if len(changes) < 2 or min(changes) <= self._readings.get_applied_index():
+            return {}
+        try:
+            operations = [decode_operation(change.operation) for change in changes.values()]
+            if not all(isinstance(operation, StoreReadings) for operation in operations):
+                return {}
+            results = self._readings.apply_operations(operations, max(changes))
+        except STORE_ERRORS:
+            raise
+        except Exception:  # `_apply_operation` finds the one that has caused it
+            return {}
+        self._on_changed()
+        pairs = list(zip(changes.values(), results, strict=True))
+        return {change.command_id: msgpack.encode(result) for change, result in reversed(pairs)}
 
     def _flush_step(self) -> StoreMark:
         """The last entries may have lost their steps to a later one, which is not applied yet."""
@@ -232,7 +254,7 @@ def _apply_operation(readings: ReadingStore, data: bytes, index: int, skips_earl
                 "Then repeat the interrupted command, if there was one"
             )
         return msgpack.encode(readings.apply_operation(decode_operation(data), index))
-    except (StorageError, StoreRemovedError, OSError, MemoryError):
+    except STORE_ERRORS:
         raise
     except Exception as error:
         logger.exception("a change of the readings failed")
