@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from splitcast.admin.detector_lists import iterate_elements
 from splitcast.admin.link_proposals import Position, RoadGraph
@@ -18,6 +19,7 @@ MAIN_ROAD_CLASSES = ("motorway", "trunk", "primary", "secondary", "tertiary")
 ROAD_CLASSES = {"unclassified", "residential", *MAIN_ROAD_CLASSES}  # each also with "_link"
 METERS_PER_DEGREE = EARTH_RADIUS_M * np.pi / 180
 MIN_BEARING_COSINE = 0.5  # 60 degrees
+MAX_INDEXED_REACH = 500 / METERS_PER_DEGREE  # in degrees of latitude
 SUMO_DETECTOR_TAGS = ("inductionLoop", "e1Detector")
 
 
@@ -25,6 +27,25 @@ class _Location(NamedTuple):
     latitude: float
     longitude: float
     bearing: float | None
+
+
+class _SegmentIndex:
+    """Finds the segments whose start is within their reach of a location, both in degrees."""
+
+    def __init__(self, starts: NDArray[np.float64], reaches: NDArray[np.float64]) -> None:
+        is_long = reaches[:, 0] > MAX_INDEXED_REACH
+        self._edges = np.lexsort((starts[:, 0], is_long))  # the short ones first, by latitude
+        self._starts, self._reaches = starts[self._edges].T.copy(), reaches[self._edges].T.copy()
+        self._short_count = len(starts) - np.count_nonzero(is_long)
+
+    def find_segments(self, location: _Location) -> NDArray[np.intp]:
+        latitudes = location.latitude - MAX_INDEXED_REACH, location.latitude + MAX_INDEXED_REACH
+        band = slice(*self._starts[0, : self._short_count].searchsorted(latitudes))
+        point, edges = np.array(location[:2])[:, None], []
+        for part in (band, slice(self._short_count, None)):
+            is_near = np.abs(self._starts[:, part] - point) <= self._reaches[:, part]
+            edges.append(self._edges[part][is_near[0] & is_near[1]])
+        return np.sort(np.concatenate(edges))
 
 
 def read_sumo_graph(network_path: Path, detector_path: Path) -> RoadGraph:
@@ -78,12 +99,12 @@ def read_osm_graph(network_path: Path, detector_path: Path, max_offset_m: float)
         outgoing[start].append((end, edge))
     for (start, end), edge in edges.items():
         graph.successors[edge] = [other for node, other in outgoing[end] if node != start]
-    reaches = (lengths_m + max_offset_m) / METERS_PER_DEGREE
+    index = _SegmentIndex(starts, (lengths_m + max_offset_m)[:, None] / scales)
     for detector_id, location in locations.items():
         graph.positions[detector_id] = []
         if location is None:
             continue
-        near = np.flatnonzero(np.abs(starts[:, 0] - location.latitude) <= reaches)
+        near = index.find_segments(location)
         if location.bearing is not None:
             angle = np.radians(location.bearing)
             near = near[directions[near] @ (np.cos(angle), np.sin(angle)) >= MIN_BEARING_COSINE]
@@ -91,7 +112,7 @@ def read_osm_graph(network_path: Path, detector_path: Path, max_offset_m: float)
         offsets_m = (points * directions[near]).sum(axis=1).clip(0, lengths_m[near])
         gaps_m = np.linalg.norm(points - offsets_m[:, None] * directions[near], axis=1)
         if len(near) and gaps_m.min() <= max_offset_m:
-            edge, offset_m = near.item(index := gaps_m.argmin()), offsets_m.item(index)
+            edge, offset_m = near.item(nearest := gaps_m.argmin()), offsets_m.item(nearest)
             graph.positions[detector_id].append(Position(edge, offset_m))
             start, end = segments[edge]
             if location.bearing is None and (end, start) in edges:
