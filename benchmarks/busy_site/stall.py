@@ -50,6 +50,7 @@ def summarize_requests(directory: Path, resume_time: float) -> dict:
     """Describe the requests that were scheduled after the pause."""
     requests = read_requests(directory)
     requests = requests[requests["scheduled_us"] > 1e6 * resume_time]
+    assert len(requests), "the load ended before the pause did, so the machine is too busy"
     delays_s = requests["scheduled_us"] / 1e6 - resume_time
     summary = summarize_histogram(build_histogram(requests))
     result = {key: summary[key] for key in ("error_count", "defect_count", "p50_ms", "p99_ms")}

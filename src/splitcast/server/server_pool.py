@@ -70,7 +70,7 @@ class ServerPool:
         self._ended_counters, self._ended_cpu_s = ApiCounters(), 0.0
         self._state_number = 0
         self._is_stopping, self._check_time = False, 0.0
-        self._cpu_times: dict[object, float] = {}  # at the last check, by process
+        self._cpu_times: dict[object, float] = {}  # at the last check, by pid; None is this process
 
     def start_servers(self) -> None:
         self._listener = self.api.start()
@@ -180,8 +180,9 @@ class ServerPool:
     def _measure_cpu_shares(self, elapsed_s: float) -> dict[int, float]:
         """Return each serving thread's share of a core since the last check, by server index."""
         pids = {index: each.pid for index, each in self._processes.items() if each.pid}
-        previous_times, self._cpu_times, shares = self._cpu_times, {}, {}
-        for index, pid in (pids | {0: os.getpid()}).items():
+        previous_times, self._cpu_times = self._cpu_times, {None: (cpu_s := time.thread_time())}
+        shares = {0: (cpu_s - previous_times.get(None, cpu_s)) / elapsed_s}
+        for index, pid in pids.items():
             with suppress(OSError), open(f"/proc/{pid}/schedstat", "rb") as file:
                 cpu_s = self._cpu_times[pid] = int(file.read().split()[0]) / 1e9
                 shares[index] = (cpu_s - previous_times.get(pid, cpu_s)) / elapsed_s
