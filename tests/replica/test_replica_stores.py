@@ -20,7 +20,7 @@ from splitcast.storage.common.deltas import PartsCoder
 from splitcast.storage.readings.operations import DeleteReadings, encode_operation
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.storage.steps.checkpoints import BASE_KEY, CheckpointStore
-from tests.worker.test_group_commit import generate_post, read_items
+from tests.worker.test_group_commit import create_backfill, generate_post, read_items
 
 
 @pytest.fixture
@@ -101,3 +101,10 @@ def test_posts_of_one_job_share_a_commit_and_equal_single_ones(open_stores, seed
     assert grouped.run_job(ApplyEntries(1, entries, False)).results == {}
     assert read_items(grouped._readings) == read_items(single._readings)
     assert (grouped._readings.environment.get_commit_id() == 1) == (extra is None)
+
+
+def test_posts_of_one_job_to_many_chunks_get_a_commit_each(open_stores):
+    changes = [ChangeReadings(f"id{x}", encode_operation(create_backfill(x))) for x in range(3)]
+    stores, _ = open_stores("r1")
+    job = ApplyEntries(1, [Entry(1, msgpack.encode(change)) for change in changes], False)
+    assert len(stores.run_job(job).results) == stores._readings.environment.get_commit_id() == 3

@@ -11,12 +11,15 @@ from msgspec.structs import replace
 from splitcast.errors import CorruptStoreError, StorageError
 from splitcast.storage.readings import appendices
 from splitcast.storage.readings.changes import ChangePlanner
+from splitcast.storage.readings.chunks import CHUNK_INTERVALS
 from splitcast.storage.readings.operations import StoreReadings
 from splitcast.storage.readings.records import Records
 from splitcast.storage.readings.store import MAX_READINGS_PER_TRANSACTION, ReadingStore
 from splitcast.worker.group_commit import GroupCommitter
 from tests.support.cluster import wait_until
 from tests.support.readings import START, create_block, get_cells
+
+CHUNK_SPAN_S = 60 * CHUNK_INTERVALS
 
 
 def generate_post(choice, number):
@@ -93,7 +96,7 @@ def commit_burst(operations, error=None):
             raise error
         return request_ids
 
-    committer, futures = GroupCommitter(apply_operations), []
+    committer, futures = GroupCommitter(apply_operations, CHUNK_SPAN_S), []
     with ThreadPoolExecutor(len(operations)) as executor:
         try:
             for operation in operations:
@@ -105,8 +108,8 @@ def commit_burst(operations, error=None):
     return groups, [future.exception() or future.result() for future in futures]
 
 
-def create_posts(*request_ids, row_count=1):
-    block = create_block(range(row_count), "a", flow=1)
+def create_posts(*request_ids, detector_count=1):
+    block = create_block([0], [*map(str, range(detector_count))], flow=1)
     return [StoreReadings(time=START, block=block, request_id=key) for key in request_ids]
 
 
@@ -114,9 +117,20 @@ def test_only_small_posts_share_a_commit(tmp_path):
     with closing(ReadingStore(tmp_path, 60)) as store:
         other, *_ = ChangePlanner(store, 1).plan_import([create_block([0], "a", flow=1)], "")
     operations = [*create_posts(*"abc"), replace(other, request_id="d"), *create_posts("e")]
-    operations += create_posts(*"fg", row_count=MAX_READINGS_PER_TRANSACTION // 2)
+    operations += create_posts(*"fg", detector_count=MAX_READINGS_PER_TRANSACTION // 2)
     groups, results = commit_burst(operations)
     assert groups == [["a"], ["b", "c"], ["d"], ["e", "f"], ["g"]] and results == [*"abcdefg"]
+
+
+def create_backfill(day):
+    """Return a small post that rewrites each chunk of that day."""
+    block = create_block(range(1440 * day, 1440 * (day + 1), CHUNK_INTERVALS), "a", flow=1)
+    return StoreReadings(time=START, block=block, request_id=str(day))
+
+
+def test_posts_to_many_chunks_share_no_commit():
+    groups, _ = commit_burst([*create_posts("a"), *map(create_backfill, [1, 2, 3])])
+    assert groups == [["a"], ["1"], ["2"], ["3"]]
 
 
 @pytest.mark.parametrize("error", [CorruptStoreError("checksum mismatch"), ValueError()])

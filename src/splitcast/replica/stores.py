@@ -39,7 +39,8 @@ from splitcast.storage.common.checksums import add_checksum, verify_checksum
 from splitcast.storage.common.environment import DATA_FILE
 from splitcast.storage.readings.loss_report import LOSS_FILE
 from splitcast.storage.readings.migration import needs_earlier_release
-from splitcast.storage.readings.operations import StoreReadings, decode_operation
+from splitcast.storage.readings.operations import decode_operation
+from splitcast.storage.readings.posts import count_shared_posts
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.storage.steps.checkpoints import AUDIT_RECORD_LIMIT, CheckpointStore
 from splitcast.system.files import PRIVATE_MODE, replace_file, sync_directory
@@ -156,7 +157,7 @@ class StoreAccess:
         return results
 
     def _apply_posts(self, first_index: int, commands: Sequence[object]) -> dict[str, bytes]:
-        """Apply the changes among `commands` in one transaction, if they are several posts."""
+        """Apply the changes among `commands` in one transaction, if they are posts that fit."""
         changes = {
             x: y for x, y in enumerate(commands, first_index) if isinstance(y, ChangeReadings)
         }
@@ -164,7 +165,7 @@ class StoreAccess:
             return {}
         try:
             operations = [decode_operation(change.operation) for change in changes.values()]
-            if not all(isinstance(operation, StoreReadings) for operation in operations):
+            if count_shared_posts(operations, self._readings.chunk_span_s) < len(operations):
                 return {}
             results = self._readings.apply_operations(operations, max(changes))
         except STORE_ERRORS:

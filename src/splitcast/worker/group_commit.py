@@ -7,8 +7,8 @@ from concurrent.futures import Future
 from typing import Generic, TypeVar
 
 from splitcast.errors import CorruptStoreError, StorageError
-from splitcast.storage.readings.operations import Operation, StoreReadings
-from splitcast.storage.readings.store import MAX_READINGS_PER_TRANSACTION
+from splitcast.storage.readings.operations import Operation
+from splitcast.storage.readings.posts import count_shared_posts
 
 Result = TypeVar("Result")
 
@@ -19,9 +19,11 @@ class GroupCommitter(Generic[Result]):
     No operation waits for a later one to arrive, so a single post has no added latency.
     """
 
-    def __init__(self, apply_operations: Callable[[list[Operation]], Sequence[Result]]) -> None:
+    def __init__(
+        self, apply_operations: Callable[[list[Operation]], Sequence[Result]], chunk_span_s: int
+    ) -> None:
         """`apply_operations` must apply all of its operations durably, or none of them."""
-        self._apply_operations = apply_operations
+        self._apply_operations, self._chunk_span_s = apply_operations, chunk_span_s
         self._condition, self._is_committing = threading.Condition(), False
         self._queue: deque[tuple[Operation, Future[Result]]] = deque()
 
@@ -43,14 +45,8 @@ class GroupCommitter(Generic[Result]):
         return future.result()
 
     def _take_group(self) -> list[tuple[Operation, Future[Result]]]:
-        group = [self._queue.popleft()]
-        reading_count = _count_readings(group[0][0])
-        while self._queue:
-            reading_count += _count_readings(self._queue[0][0])
-            if reading_count > MAX_READINGS_PER_TRANSACTION:
-                break
-            group.append(self._queue.popleft())
-        return group
+        count = count_shared_posts([item for item, _ in self._queue], self._chunk_span_s)
+        return [self._queue.popleft() for _ in range(max(count, 1))]
 
     def _commit_group(self, group: list[tuple[Operation, Future[Result]]]) -> None:
         try:
@@ -66,11 +62,3 @@ class GroupCommitter(Generic[Result]):
         else:
             for (_, future), result in zip(group, results, strict=True):
                 future.set_result(result)
-
-
-def _count_readings(operation: Operation) -> int:
-    """Any operation but a post exceeds the limit of a group, and so has its own transaction."""
-    if not isinstance(operation, StoreReadings):
-        return MAX_READINGS_PER_TRANSACTION + 1
-    blocks = operation.block, *(item.block for item in operation.parts)
-    return sum(len(block.timestamps) * len(block.detector_ids) for block in blocks)

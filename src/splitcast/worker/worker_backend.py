@@ -57,7 +57,7 @@ class WorkerBackend:
         self.role: StepRole | None = None  # None without replicas
         self._local_writer = LocalCommandWriter(configuration.directory, readings)
         self.writer: CommandWriter = self._local_writer
-        self._committer = GroupCommitter(self._apply_locally)
+        self._committer = GroupCommitter(self._apply_locally, readings.chunk_span_s)
         self.live_write_time: float | None = None  # of the first since `Maintenance` has reset it
         self.write_lock = threading.Lock()  # no local write is in progress when replication starts
         update_annotations = partial(self.update_file, ANNOTATIONS_FILE)

@@ -1,7 +1,7 @@
 """Plans a post as operations of bounded size. Between two of them, the live feed can write."""
 
 import secrets
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import compress
 from typing import NamedTuple
 
@@ -14,8 +14,11 @@ from splitcast.schema.readings import ReadingBlock, ReadingParts, select_detecto
 from splitcast.storage.readings.changes import plan_post
 from splitcast.storage.readings.chunks import EMPTY_BLOCK, find_readings, merge_blocks, select_rows
 from splitcast.storage.readings.layers import WHOLE_INTERVALS
-from splitcast.storage.readings.operations import StorePulledReadings, StoreReadings
-from splitcast.storage.readings.store import MAX_READINGS_PER_TRANSACTION
+from splitcast.storage.readings.operations import Operation, StorePulledReadings, StoreReadings
+from splitcast.storage.readings.store import (
+    MAX_CHUNKS_PER_TRANSACTION,
+    MAX_READINGS_PER_TRANSACTION,
+)
 
 MAX_OPERATION_ROW_COUNT = 2880
 
@@ -46,6 +49,26 @@ def split_contents(
             if not all(is_present := np.logical_or.reduce(find_readings(rows)).tolist()):
                 rows = select_detectors(rows, set(compress(rows.detector_ids, is_present)))
             yield ReadingParts(content.period_s, rows)
+
+
+def count_shared_posts(operations: Sequence[Operation], chunk_span_s: int) -> int:
+    """Return how many of the first `operations` are posts that fit into one transaction.
+
+    Even one reading may rewrite its chunk, which then takes memory and disk space until the commit.
+    """
+    reading_count, indexes = 0, set[int]()
+    for count, operation in enumerate(operations):
+        if not isinstance(operation, StoreReadings):
+            return count
+        for block in operation.block, *(item.block for item in operation.parts):
+            reading_count += len(block.timestamps) * len(block.detector_ids)
+            indexes.update(timestamp // chunk_span_s for timestamp in block.timestamps.tolist())
+        if (
+            reading_count > MAX_READINGS_PER_TRANSACTION
+            or len(indexes) > MAX_CHUNKS_PER_TRANSACTION
+        ):
+            return count
+    return len(operations)
 
 
 def plan_request(
