@@ -178,6 +178,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 
 - [Measurements of release 0.3.0](release-0.3.0-measurements.md)
 - [Acceptance of 0.4.0](release-acceptance.md)
+- [The upgrade, a newcomer's path, and the time of each new feature in 0.7.0](release-0.7.0-user-paths.md)
 - [The manual, and the review of 0.4.0](manual.md)
 - [Review before the handover](handover-review.md)
 - [Known wrong answers before 0.5.0](wrong-answers.md)

@@ -60,3 +60,24 @@ were tried during the 90-minute outage, with the pretrained model before its fin
 
 The demo shows the second, and its page in docs/ states the first as a limit. The event was chosen because
 neighbors can carry it, so its gain is an illustration and no measure of accuracy.
+
+## The features of 0.7.0
+
+The demo had 12 equal sites on a lattice, flows only, and posted feeds, so it showed none of the release's features. It now has a hub of 192 detectors
+inside a ring of 8 sites. The table and the map have one line per feature, read from the hub's API.
+
+| Decision | Why |
+|---|---|
+| 9 sites, and 14 days of history instead of 28 | The table and the five lines fit 24 rows, and the start is shorter although every detector now has speeds. |
+| The generator derives speeds from its own incidents | Deriving them from the flow, as the national load does, makes a queue look like an empty, fast road. The flows are bit for bit those of 0.6.0. |
+| The dead detector fails 8 hours before the start | As a timed event it would be invisible most of the time. At 1 hour it was also `undecided`, with a red warning that lasted for 5 minutes. |
+| The hub pulls with `{{since}}` from the map's server | The outage is then filled by the product's own mechanism. A 503 during the outage was considered; a frozen feed needs no further code. |
+| `no_proxy` is set for the sites | A source follows `http_proxy`, also to loopback. |
+
+On 2 cores of a busy VM, the first table took 25.9 and 25.3 s before, and 57.1 and 15.0 s after (CPU time of the demo's own process and its reaped children: 14 to 16 s, and 10 s).
+Four further starts took 13 to 16 s. The machine's I/O pressure was high around the 57 s run, but the cause was not proven. `make demo` in a fresh clone printed its first table
+after 62 s, installation included, and then used 0.74 cores.
+
+The first version used 1.2 cores, and with a browser on the same 2 cores the hub lost all neighbors again and again. The source's process took 0.135 cores: each poll
+loaded the system's certificates, also for plain HTTP. Without that it takes 0.033. The demo also polls the sites once a second instead of twice.
+Some sites still report an overload for the first 20 s, for 2 steps that they shed while the others start.
