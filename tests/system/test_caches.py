@@ -1,6 +1,9 @@
+import gc
 import pickle
 import time
 from unittest.mock import Mock
+
+import pytest
 
 from splitcast.system.caches import CachingPickler, FileCache
 from splitcast.system.files import replace_file
@@ -33,3 +36,9 @@ def test_throttled_decoding_sleeps_between_the_frames(monkeypatch):
     data = CachingPickler().encode_value(value := [str(index) for index in range(100_000)])
     assert CachingPickler().decode_value(data, is_throttled=True) == value
     assert sleep.call_count >= len(data) // 70_000
+
+
+def test_garbage_collection_is_enabled_again_after_a_failed_decoding():
+    with pytest.raises(pickle.UnpicklingError):
+        CachingPickler().decode_value(b"\xff")
+    assert gc.isenabled()

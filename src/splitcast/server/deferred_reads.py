@@ -5,6 +5,7 @@ unpickles the result. journal/large-reloads.md has the measurements.
 """
 
 import asyncio
+import gc
 import logging
 import pickle
 import socket
@@ -51,6 +52,7 @@ async def _run_child(read: FileRead) -> tuple[bytes, bytes]:
 
 def _send_result(read: FileRead, descriptor: int) -> None:
     """Send nothing after an I/O error, which must not be cached."""
+    gc.disable()  # the collections would take a fifth of this process's time
     try:
         kind, result = _RESULT, read.call_function()
     except InputError as error:

@@ -21,7 +21,11 @@ from typing import Any
 
 from splitcast.release import spawn_module
 from splitcast.system.priority import end_with_parent
-from splitcast.system.tuning import configure_process
+from splitcast.system.tuning import (
+    DEFAULT_FULL_COLLECTION_THRESHOLD,
+    configure_process,
+    set_full_collection_threshold,
+)
 
 THREAD_POLL_PERIOD_S = 0.02
 MAX_THREAD_POLL_COUNT = 10
@@ -92,6 +96,7 @@ def _run_child(
     parent_pid: int, function: Callable[..., object], arguments: tuple[Any, ...]
 ) -> None:
     end_with_parent(parent_pid)
+    set_full_collection_threshold(DEFAULT_FULL_COLLECTION_THRESHOLD)
     signal.set_wakeup_fd(-1)
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # the server stops its children
     signal.signal(signal.SIGTERM, signal.SIG_DFL)

@@ -9,6 +9,7 @@ from splitcast.server.extra_server import ExtraServer
 from splitcast.server.server_interfaces import ExtraServerArguments
 from splitcast.system.logs import configure_logging
 from splitcast.system.priority import prioritize_serving_thread
+from splitcast.system.tuning import SERVER_FULL_COLLECTION_THRESHOLD, set_full_collection_threshold
 from splitcast.worker.endpoints.routes import WORKER_ENDPOINTS
 
 
@@ -19,5 +20,6 @@ def run_extra_server_process(arguments: ExtraServerArguments) -> None:
     setproctitle(f"splitcast server {arguments.server_index} {arguments.directory}")
     configure_logging()
     prioritize_serving_thread()
+    set_full_collection_threshold(SERVER_FULL_COLLECTION_THRESHOLD)
     gc.freeze()
     uvloop.new_event_loop().run_until_complete(serve_api())

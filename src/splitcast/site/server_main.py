@@ -34,7 +34,11 @@ from splitcast.system.caches import FileCache
 from splitcast.system.clocks import read_monotonic
 from splitcast.system.logs import configure_logging
 from splitcast.system.priority import prioritize_serving_thread, select_worker_priority
-from splitcast.system.tuning import configure_process
+from splitcast.system.tuning import (
+    SERVER_FULL_COLLECTION_THRESHOLD,
+    configure_process,
+    set_full_collection_threshold,
+)
 from splitcast.worker.endpoints.routes import WORKER_ENDPOINTS
 
 LOCK_TIMEOUT_S = 2.0  # the worker of a killed server needs a CPU to end
@@ -96,6 +100,7 @@ async def _serve_site(
     api, membership = pool.api, MembershipService(site)
     site.list_api_problems = lambda: [*api.list_problems(), *membership.list_problems()]
     prioritize_serving_thread()
+    set_full_collection_threshold(SERVER_FULL_COLLECTION_THRESHOLD)
     supervisor.check_progress(site.channel)
     tasks = [
         asyncio.create_task(coroutine)

@@ -10,6 +10,8 @@ from math import inf
 from pathlib import Path
 from typing import Any, Generic, TypeVar, cast
 
+from splitcast.system.tuning import pause_garbage_collection
+
 MIN_PAUSED_READ_BYTES = 16 * 1024  # a pickle consists of frames of about 64 KB
 PAUSE_FACTOR = 1.0  # of the CPU time that the previous frame took
 
@@ -120,7 +122,8 @@ class CachingPickler(Generic[Value]):
     def decode_value(self, data: bytes, is_throttled: bool = False) -> Value:
         """With `is_throttled`, other threads have the GIL for half of the time."""
         if (last := self._last) is None or last[1] != data:
-            value = pickle.load(_ThrottledReader(data)) if is_throttled else pickle.loads(data)
+            with pause_garbage_collection():
+                value = pickle.load(_ThrottledReader(data)) if is_throttled else pickle.loads(data)
             last = self._last = value, data
         return last[0]
 

@@ -4,6 +4,7 @@ A C library or kernel without one of these features ignores it.
 """
 
 import ctypes
+import gc
 import sys
 import threading
 from collections.abc import Iterator
@@ -15,6 +16,9 @@ KEPT_HEAP_SIZE = 1 << 20
 # A thread that waits for the GIL wakes up at the switch interval, and then asks for it. A short one
 # serves it sooner beside a long job, but makes work while the holder itself waits for a CPU.
 SHORT_SWITCH_INTERVAL_S, LONG_SWITCH_INTERVAL_S = 0.0005, 0.025
+# Collections of the middle generation before a full one. A full one stops a hub's server for 0.1 s,
+# and its long-lived objects, such as connections and layouts, are freed without it.
+DEFAULT_FULL_COLLECTION_THRESHOLD, SERVER_FULL_COLLECTION_THRESHOLD = gc.get_threshold()[2], 100
 
 _LIBC = ctypes.CDLL(None)
 
@@ -36,6 +40,22 @@ def release_free_memory() -> None:
     """Return the heap's free pages to the kernel, except for those of a step's temporaries."""
     if hasattr(_LIBC, "malloc_trim"):
         _LIBC.malloc_trim(KEPT_HEAP_SIZE)
+
+
+def set_full_collection_threshold(threshold: int) -> None:
+    gc.set_threshold(*gc.get_threshold()[:2], threshold)
+
+
+@contextmanager
+def pause_garbage_collection() -> Iterator[None]:
+    """Building a hub's manifest would cause a full collection, which holds the GIL for 90 ms."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
 
 
 class SwitchInterval:
