@@ -27,12 +27,6 @@ CHANGE_PERIOD_S, CORRECTION_DELAY_S = 60.0, 18.0
 PROBE_PERIOD_S = 0.1
 
 
-class RegistrarEditor(DetectorEditor):
-    def _publish_card(self, site: Site) -> int:
-        """The site sends its card to the registrar by itself."""
-        return 0
-
-
 @contextmanager
 def run_changes(
     deployment: Deployment, layout: Layout, changes: list[DetectorChange], cpus: list[int]
@@ -40,7 +34,7 @@ def run_changes(
     """Each minute, one site adds or retires a detector, and the hub corrects an old reading."""
     region, record_directory = deployment.region, deployment.record_directory
     stopped, generator = threading.Event(), random.Random(layout.seed)
-    editor = RegistrarEditor(record_directory.parent, layout, region, cpus, stopped)
+    editor = DetectorEditor(record_directory.parent, layout, region, cpus, stopped)
     hub = next(site for site in region.sites if site.site_id == layout.hub_id)
 
     def apply_change(index: int) -> None:

@@ -7,9 +7,9 @@ from dataclasses import asdict
 from pathlib import Path
 from urllib.parse import quote
 
-from benchmarks.national_faults.changes import CHANGE_PERIOD_S, RegistrarEditor
+from benchmarks.national_faults.changes import CHANGE_PERIOD_S
 from benchmarks.reference_load.deployment import has_all_forecasts
-from benchmarks.reference_load.national.changes import plan_detector_changes
+from benchmarks.reference_load.national.changes import DetectorEditor, plan_detector_changes
 from benchmarks.several_machines.events import Outage, Phase, Result
 from benchmarks.several_machines.plan import Plan
 from verification.client import SiteClient
@@ -63,7 +63,7 @@ def change_detectors(
 ) -> None:
     """Apply those of the region's changes, one per minute, that are this host's and not past."""
     layout, cpus = plan.generate_layout(), sorted(os.sched_getaffinity(0))
-    editor = RegistrarEditor(record_directory, layout, plan.region, cpus, threading.Event())
+    editor = DetectorEditor(record_directory, layout, plan.region, cpus, threading.Event())
     local_ids = {site.site_id for site in plan.region.sites if site.host == host}
     for index, change in enumerate(plan_detector_changes(layout, count_changes(duration_s))):
         delay_s = start_at + FIRST_CHANGE_DELAY_S + index * CHANGE_PERIOD_S - get_time()

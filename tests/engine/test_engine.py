@@ -1,3 +1,4 @@
+import numpy as np
 import pytest
 
 from splitcast.engine.checkpoint import pack_arrays
@@ -106,3 +107,15 @@ def test_slots_that_came_due_while_waiting_for_a_cpu_are_skipped(driver):
     driver.engine.confirm_steps(driver.now, disk_wait_s=0.01)
     [pending] = driver.engine.run_steps(driver.now)
     assert pending.checkpoint.step == saved.step + 2
+
+
+def test_array_that_equals_its_packed_one_is_compared_once_and_until_either_changes():
+    """After `load_state`, each step would compare the whole state of a large site."""
+    first, copy, other = (np.frombuffer(bytes([x] * 8), np.float32) for x in (1, 1, 2))
+    packed, copies = pack_arrays({"a": first}), {}
+    assert pack_arrays({"a": copy}, packed, copies)["a"] is packed["a"]
+    assert copies["a"][1] is copy.base
+    assert pack_arrays({"a": copy}, packed, copies)["a"] is packed["a"]
+    assert pack_arrays({"a": copy}, pack_arrays({"a": other}), copies) == packed
+    assert pack_arrays({"a": other}, packed, copies) == pack_arrays({"a": other})
+    assert not copies

@@ -6,6 +6,7 @@ from numpy.testing import assert_array_equal
 
 from splitcast.model import column_pass
 from splitcast.schema.readings import ReadingBlock
+from splitcast.schema.time_grid import DAY_S
 from tests.model.support import NOON
 from tests.model.test_blocks import calls, predict_hub, region, restore_model  # noqa: F401
 
@@ -84,3 +85,20 @@ def test_block_with_many_changed_detectors_is_forecast_exactly(hub):
     assert block.deferred
     assert not predict_hub(model, history, encoding.origin)[0].live.joined_corrections
     assert block.deferred is None
+
+
+def test_corrections_follow_a_change_of_the_earlier_days(region, hub):  # noqa: F811
+    model, history, encoding, _ = hub
+    post_scattered_flows(history, 0)
+    predict_hub(model, history, encoding.origin)
+    yesterday = NOON - DAY_S + INTERVAL_S * np.arange(-12, 12)
+    flows = 1.3 * history.read_means(yesterday + INTERVAL_S).round()
+    history.add_readings(ReadingBlock(yesterday, history.detector_ids, {"flow": flows}))
+    restored = restore_model(region.manifest, history, model.get_state())
+    for item in (model, restored):
+        predict_hub(item, history, encoding.origin)
+    post_scattered_flows(history, 1)
+    corrected = predict_hub(model, history, encoding.origin)[1]
+    for block in history.blocks:
+        block.past_results = {}
+    assert_array_equal(corrected.values, predict_hub(restored, history, encoding.origin)[1].values)

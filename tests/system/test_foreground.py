@@ -14,9 +14,9 @@ def test_urgent_thread_pauses_between_its_items_while_another_is_in_the_foregrou
     monkeypatch.setattr(foreground, "time", Clock)
     with ThreadPoolExecutor(1) as executor:
         with foreground.run_in_foreground():
-            executor.submit(done.extend, foreground.take_turns(range(3)))
+            executor.submit(done.extend, foreground.take_turns(range(5)))
             assert is_paused.wait(30)
             state = foreground.has_urgent_threads(), foreground.has_paused_threads(), [*done]
         may_poll.set()
     assert state == (True, False, [])
-    assert (foreground.has_urgent_threads(), done) == (False, [0, 1, 2])
+    assert (foreground.has_urgent_threads(), done) == (False, [*range(5)])

@@ -7,6 +7,7 @@ import weakref
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -388,3 +389,29 @@ def test_saved_blocks_outlast_a_power_loss(store, monkeypatch, built_ids):
     site.loader = site.start_loader()
     site.check_history()
     assert built_ids == []
+
+
+@pytest.mark.parametrize("change", ["post", "earlier deletion", "later deletion"])
+def test_change_of_the_store_during_a_change_of_the_blocks_is_kept(store, monkeypatch, change):
+    """Only the child compares the chunks. The worker adds what was written after its start."""
+    site, run_builders = Site(store), history_loader.run_builder_processes
+    rows = range(site.row_count - 3, site.row_count - 1)
+    if change == "earlier deletion":
+        site.delete_readings(rows, ("b",))
+
+    def change_store_afterward(*arguments):
+        yield from run_builders(*arguments)
+        if "screen" in arguments and change == "post":
+            site.post_readings([site.row_count - 1, site.row_count], "ab")
+        elif "screen" in arguments and change == "later deletion":
+            site.delete_readings(rows, ("b",))
+
+    monkeypatch.setattr(history_loader, "MIN_PARALLEL_READING_COUNT", 0)
+    monkeypatch.setattr(history_loader, "run_builder_processes", change_store_afterward)
+    with patch.object(store, "read_chunk_part", wraps=store.read_chunk_part) as read_chunk_part:
+        site.loader = site.start_loader([tuple("abdg"), tuple("ehjk"), PARTITION[2]], site.loader)
+    if change == "post":
+        assert not read_chunk_part.called
+    else:
+        site.follow_store()
+    site.check_history()

@@ -6,7 +6,6 @@ import subprocess
 import sys
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import quote
@@ -21,7 +20,6 @@ from verification.client import SiteClient
 from verification.region import Region, Site
 
 CHANGE_LIMIT_S = 10.0
-CONCURRENT_JOIN_COUNT = 4
 NEW_DETECTOR_READING_COUNT = 30
 
 
@@ -61,7 +59,7 @@ def count_wrong_responses(change: DetectorChange, site: SiteTimeline) -> int:
 
 
 class DetectorEditor:
-    """Acts as the operators and the maintainer, with commands that run on the sites' CPUs."""
+    """Acts as the operators, with commands that run on the sites' CPUs."""
 
     def __init__(
         self,
@@ -74,10 +72,9 @@ class DetectorEditor:
         self._directory, self._layout, self._cpus = directory, layout, cpus
         self._sites = {site.site_id: site for site in region.sites}
         self._stop_requested = stop_requested
-        self._manifest_lock = threading.Lock()
 
     def apply_change(self, change: DetectorChange) -> None:
-        """Run `site update`. If that is not enough within CHANGE_LIMIT_S, publish a manifest."""
+        """Run `site update`, and wait for its effect."""
         site = self._sites[change.site_id]
         detectors = [key for key in site.detectors if key != change.detector_id]
         coordinates = [self._layout.topology.coordinates[key] for key in detectors]
@@ -88,42 +85,19 @@ class DetectorEditor:
         change.started_at, change.problem = time.time(), ""
         try:
             self._run_command("site", "update", site.directory, "--detectors", path)
-            if self._wait_for_change(site, change, change.started_at + CHANGE_LIMIT_S):
-                return
-            if self._stop_requested.is_set():
+            if not self._wait_for_change(site, change):
                 change.problem = "the load ended before it had an effect"
-                return
-            change.problem = f"`site update` had no effect in {CHANGE_LIMIT_S:g} s"
-            with ThreadPoolExecutor(1) as executor:
-                publication = executor.submit(self._publish_card, site)
-                self._wait_for_change(site, change, np.inf)
-                joined_count = publication.result()
-            change.problem += f"; {joined_count} of {len(site.neighbors) + 1} sites then joined"
+            elif change.completed_at > change.started_at + CHANGE_LIMIT_S:
+                change.problem = f"`site update` had no effect in {CHANGE_LIMIT_S:g} s"
         except subprocess.CalledProcessError as error:
-            change.problem += f"; {' '.join(error.cmd[3:5])} failed: {error.stderr:.200}"
+            change.problem = f"{' '.join(error.cmd[3:5])} failed: {error.stderr:.200}"
 
     def _run_command(self, *arguments: object) -> None:
         os.sched_setaffinity(0, self._cpus)  # of this thread, from which the command inherits it
         command = [sys.executable, "-m", "splitcast", *map(str, arguments)]
         subprocess.run(command, check=True, capture_output=True, text=True)
 
-    def _publish_card(self, site: Site) -> int:
-        """Return how many sites joined the new manifest before the load ended."""
-        manifest_path = self._directory / "region.toml"
-        with self._manifest_lock:
-            self._run_command("region", "add", manifest_path, Path(site.directory, "card.toml"))
-
-        def join_manifest(site_id: str) -> bool:
-            if self._stop_requested.is_set():
-                return False
-            directory = self._sites[site_id].directory
-            self._run_command("site", "join", directory, manifest_path, "--yes")
-            return True
-
-        with ThreadPoolExecutor(CONCURRENT_JOIN_COUNT) as executor:
-            return sum(executor.map(join_manifest, [site.site_id, *site.neighbors]))
-
-    def _wait_for_change(self, site: Site, change: DetectorChange, deadline: float) -> bool:
+    def _wait_for_change(self, site: Site, change: DetectorChange) -> bool:
         """Wait until a retired detector is unknown, or a new one has readings and a forecast."""
         now = int(time.time()) // INTERVAL_S * INTERVAL_S
         readings = [
@@ -134,7 +108,7 @@ class DetectorEditor:
         path = f"/v1/forecast?detectors={quote(change.detector_id, safe='')}"
         post_error = "not posted yet"
         with SiteClient(site) as client:
-            while time.time() < deadline and not self._stop_requested.wait(0.25):
+            while not self._stop_requested.wait(0.25):
                 status, reply = client.send_request(path)
                 change.last_reply = f"status {status}: {reply.get('forecasts', reply)!s:.200}"
                 if not change.is_addition:

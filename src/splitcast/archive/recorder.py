@@ -5,7 +5,6 @@ import shutil
 import threading
 import time
 from collections.abc import Callable
-from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -31,6 +30,7 @@ from splitcast.schema.problems import Problem
 from splitcast.schema.quantities import HORIZONS_MIN
 from splitcast.schema.time_grid import DAY_S, HOUR_S
 from splitcast.settings.site_configuration import SiteConfiguration
+from splitcast.system.foreground import take_turns
 
 # The running errors cover both. A 60-minute forecast is still scored if its label is 2 hours late.
 RECENT_ORIGIN_COUNT, RECENT_S = 180, 3 * HOUR_S
@@ -196,7 +196,9 @@ class ForecastRecorder:
                 ):
                     continue
                 layout = RecordLayout(source.parameters.unit, forecast.detector_ids)
-                joined = source.join_columns(partial(_get_baselines, baselines, forecast.origin), 1)
+                missing = [block for block in source.blocks if block not in baselines]
+                computed = {x: _predict_baselines(x, forecast.origin) for x in take_turns(missing)}
+                joined = source.join_columns((baselines | computed).__getitem__, 1)
                 record, comparison = build_records(forecast, fallback, list(joined))
                 store.put_record(FORECASTS, forecast.origin, layout, record)
                 store.put_record(RECENT_COMPARISONS, forecast.origin, layout, comparison)
@@ -226,10 +228,6 @@ class ForecastRecorder:
 def _predict_baselines(block: History, origin: int) -> Floats:
     """Return [2, D, 3]: the values of PREDICTORS[2:]."""
     return np.stack([predict_profile(block, origin), predict_persistence(block, origin)])
-
-
-def _get_baselines(computed: dict[History, Floats], origin: int, block: History) -> Floats:
-    return computed[block] if block in computed else _predict_baselines(block, origin)
 
 
 def _update_hourly_totals(store: ArchiveStore, history: SiteHistory, origin: int) -> None:

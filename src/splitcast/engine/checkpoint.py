@@ -74,19 +74,29 @@ class SavedState(Struct, frozen=True):
 
 
 def pack_arrays(
-    arrays: dict[str, NDArray[Any]], previous: dict[str, PackedArray] | None = None
+    arrays: dict[str, NDArray[Any]],
+    previous: dict[str, PackedArray] | None = None,
+    copies: dict[str, tuple[PackedArray, bytes]] | None = None,
 ) -> dict[str, PackedArray]:
-    """An unchanged array keeps its object of `previous`. A view of whole bytes is not read."""
-    packed, previous = {}, previous or {}
+    """An unchanged array keeps its object of `previous`. A view of whole bytes is not read.
+
+    `copies` remembers the bytes that equal such an object, as a model's do after `load_state`.
+    """
+    packed, previous, copies = {}, previous or {}, {} if copies is None else copies
     for name, array in arrays.items():
         earlier, base = previous.get(name), cast(object, array.base)
-        if earlier and earlier.data is base and earlier.shape == array.shape:
-            packed[name] = earlier
-            continue
+        if earlier and earlier.shape == array.shape:
+            copy = None if earlier.data is base else copies.get(name)
+            if earlier.data is base or (copy and copy[0] is earlier and copy[1] is base):
+                packed[name] = earlier
+                continue
         if not (isinstance(base, bytes) and len(base) == array.nbytes and array.flags.c_contiguous):
             base = array.tobytes()
         item = PackedArray(_format_dtype(array.dtype), array.shape, base)
         packed[name] = earlier if earlier and earlier == item else item
+        copies.pop(name, None)
+        if packed[name] is not item:
+            copies[name] = packed[name], base
     return packed
 
 

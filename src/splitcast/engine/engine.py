@@ -21,6 +21,7 @@ from dataclasses import dataclass, field
 from splitcast.engine.checkpoint import (
     AuditRecord,
     Checkpoint,
+    PackedArray,
     PendingStep,
     Provenance,
     SavedState,
@@ -172,6 +173,7 @@ class Engine:
         self._confirmed: PreparedForecast | None = None  # saved, but not published yet
         self._live_encoding: LiveEncoding | None = None
         self._lacks_first_blocks = False  # the first step waits for `_forecast_first_blocks`
+        self._state_copies: dict[str, tuple[PackedArray, bytes]] = {}  # for `pack_arrays`
         self._packed_pools: object = None  # the `get_pool_state` of the newest checkpoint
 
     def reconfigure(
@@ -198,7 +200,7 @@ class Engine:
         if not has_new_model:
             return
         self._trainer.set_model(self.parameters, self.model, history)
-        self._live_encoding = None
+        self._live_encoding, self._state_copies = None, {}
         publisher = ForecastPublisher(
             manifest, self.site_id, history, self.clock, options.strict_fallback
         )
@@ -477,7 +479,8 @@ class Engine:
             peer_records[neighbor_id] = neighbor.record
         state, pools = previous.model_state, self.model.get_pool_state()
         if is_update or pools is not self._packed_pools:
-            state, self._packed_pools = pack_arrays(self.model.get_state(), state), pools
+            state = pack_arrays(self.model.get_state(), state, self._state_copies)
+            self._packed_pools = pools
         checkpoint = Checkpoint(
             step=step,
             update_count=previous.update_count + is_update,

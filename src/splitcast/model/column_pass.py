@@ -123,12 +123,11 @@ class ColumnPass:
         differences = np.zeros((len(self._quantities), count, len(HORIZONS_MIN)), np.float32)
         for index, quantity in enumerate(self._quantities):
             if view.has_quantity(quantity):
-                levels = [
-                    np.array(inputs.reader.get_levels(quantity)).take(part.columns, axis=1)
-                    for inputs, part in padded
-                ]
-                window = read_window(view, quantity, np.array([origin]), _LAGS)
-                features = build_inputs(window, Levels(*np.hstack(levels * 2)), 1)
+                levels = [_get_levels(x, quantity).take(y.columns, axis=0) for x, y in padded]
+                days = [_get_days(x, quantity).take(y.columns, axis=0) for x, y in padded]
+                joined = np.concatenate(days * 2).transpose(1, 2, 0)[None].copy()
+                window = read_window(view, quantity, np.array([origin]), _LAGS, days=joined)
+                features = build_inputs(window, Levels(*np.concatenate(levels * 2).T), 1)
                 trunk = run_trunk(self._trunk, features, attention)
                 [deviations] = _run_member(attention, *trunk, **self._member)
                 values = deviations[0, 0] * features.unit[0] + features.profile[0]
@@ -139,6 +138,25 @@ class ColumnPass:
             total = correction.total.copy()
             total[:, columns] = correction.screened[:, columns] + differences[:, start:stop]
             correction.total, correction.change_counts, start = total, deferred.change_counts, stop
+
+
+def _get_levels(inputs: BlockInputs, quantity: Quantity) -> Floats:
+    """Return [D, 2]."""
+    return np.array(inputs.reader.get_levels(quantity)).T
+
+
+def _get_days(inputs: BlockInputs, quantity: Quantity) -> Floats:
+    """Return [D, column, K]: `Window.days` by detector, which is kept for the last two origins.
+
+    In the history, each value of one detector lies on another page.
+    """
+    results, key = inputs.reader.history.past_results, (ColumnPass, quantity)
+    kept: dict[int, Floats] = results.get(key, {})
+    if (days := kept.get(inputs.origin)) is None:
+        window = read_window(inputs.reader, quantity, np.array([inputs.origin]), _LAGS)
+        days = window.days[0].transpose(2, 0, 1).copy()
+        results[key] = dict([*kept.items()][-1:]) | {inputs.origin: days}
+    return days
 
 
 def _split_tasks(tasks: list[_Task]) -> list[list[_Task]]:

@@ -79,8 +79,12 @@ def read_window(
     origins: Integers,
     lags: Integers,
     hidden_s: Integers | int = 0,
+    days: Floats | None = None,
 ) -> Window:
-    """Read `quantity` at origins [B], without the last hidden_s [B]. `lags` starts 1, 2, ... 14."""
+    """Read `quantity` at origins [B], without the last hidden_s [B]. `lags` starts 1, 2, ... 14.
+
+    `days` is `Window.days`, if the caller has it already.
+    """
     grid = source.grid
     times = origins[:, None] - DAY_S * np.append(0, lags)  # [B, 1 + K]
     local_times = grid.convert_to_local(times.ravel()).reshape(times.shape)
@@ -94,10 +98,9 @@ def read_window(
         end_times += zone_offsets_s[:, :, :1] - zone_offsets_s
     label_times = end_times[:, LABEL_COLUMNS, 0]
     end_times[:, :, 0] *= end_times[:, :, 0] <= (origins - hidden_s)[:, None]  # 0 is never stored
-    today, days = (
-        _read_columns(source, quantity, times)
-        for times in (np.hstack([end_times[:, :PAST_COUNT, 0], label_times]), end_times[:, :, 1:])
-    )
+    today = _read_columns(source, quantity, np.hstack([end_times[:, :PAST_COUNT, 0], label_times]))
+    if days is None:
+        days = _read_columns(source, quantity, end_times[:, :, 1:])
     labels = today[:, PAST_COUNT:]
     np.copyto(
         labels, np.nan, where=find_copied_labels(labels, days[:, LABEL_COLUMNS, WEEK_LAG - 1])

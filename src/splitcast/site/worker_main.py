@@ -29,6 +29,9 @@ from splitcast.worker.worker import Worker
 
 MAX_CONCURRENT_CALLS = 32  # above what the server's queues admit, since one call can await another
 ARCHIVE_STOP_TIMEOUT_S = 1.5
+# In collections of the middle generation. At the default of 10, a hub's new manifest causes two or
+# three full ones, each of which holds the GIL for 0.2 s.
+FULL_COLLECTION_PERIOD = 100
 
 logger = logging.getLogger(__name__)
 
@@ -96,6 +99,7 @@ def _run_worker(channel: Channel, arguments: WorkerArguments) -> None:
 
     signal.signal(signal.SIGTERM, stop_worker)
     gc.freeze()
+    gc.set_threshold(*gc.get_threshold()[:2], FULL_COLLECTION_PERIOD)
     channel.add_target(worker)
     channel.send_notification(ServerInterface.report_start)
     start_worker_thread = partial(start_thread, handle_failure)

@@ -6,18 +6,21 @@ The step then takes several times as long. Thread priorities have no effect on t
 
 import threading
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager
 from typing import TypeVar
 
 POLL_PERIOD_S = 0.005
 MAX_PAUSE_S = 0.5  # so that the computation also ends if the foreground is never idle
+MAX_PAUSED_SHARE = 0.6  # of the time in `take_turns`, for the same reason
+MIN_TURN_COUNT = 5  # of blocks; the work on fewer is short
 SHORT_WAIT_S = 0.03  # a usual commit, after which the step goes on
 
 _Item = TypeVar("_Item")
 
 _thread_ids: set[int] = set()  # of the process, like the GIL
 _paused_ids: set[int] = set()
-_urgent_ids: set[int] = set()  # which are in `take_turns`
+_urgent_ids: set[int] = set()  # which are in `take_turn`
 _wait_starts: dict[int, float] = {}  # by thread id; monotonic
 
 
@@ -49,21 +52,35 @@ def has_paused_threads() -> bool:
 
 
 def has_urgent_threads() -> bool:
-    """Return whether the foreground should leave the GIL to `take_turns` between its steps."""
+    """Return whether the foreground should leave the GIL to `take_turn` between its steps."""
     return bool(_urgent_ids)
 
 
-def take_turns(items: Iterable[_Item]) -> Iterator[_Item]:
-    """Yield each item while no thread is in the foreground, for work that a client waits for.
+def take_turns(items: Collection[_Item]) -> Iterator[_Item]:
+    """Yield each item while no thread is in the foreground, which leaves gaps for that.
 
     Two threads that make small NumPy calls together need twice the CPU time, and gain nothing.
     """
+    if len(items) < MIN_TURN_COUNT:
+        yield from items
+        return
+    start_time, paused_s = time.monotonic(), 0.0
+    with take_turn():
+        for item in items:
+            now = time.monotonic()
+            if paused_s < MAX_PAUSE_S + MAX_PAUSED_SHARE * (now - start_time):
+                yield_to_foreground()
+                paused_s += time.monotonic() - now
+            yield item
+
+
+@contextmanager
+def take_turn() -> Iterator[None]:
+    """Enter between two pieces of the foreground's work, and delay its next optional one."""
     _urgent_ids.add(thread_id := threading.get_ident())
     try:
-        for item in items:
-            if _thread_ids:
-                yield_to_foreground()
-            yield item
+        yield_to_foreground()
+        yield
     finally:
         _urgent_ids.discard(thread_id)
 

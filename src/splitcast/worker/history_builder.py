@@ -13,6 +13,7 @@ from collections.abc import Callable, Generator, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from functools import partial
+from itertools import islice
 from pathlib import Path
 from typing import Literal
 
@@ -33,6 +34,7 @@ from splitcast.system.priority import end_with_parent
 from splitcast.system.tuning import configure_process
 from splitcast.worker.history_file import HistoryFile, compute_code_digest
 from splitcast.worker.history_reader import (
+    compare_chunks,
     find_window_times,
     get_loadable_end,
     list_chunk_indexes,
@@ -59,6 +61,7 @@ class _Job(Struct):
     blocks: list[tuple[tuple[str, ...], dict[str, str], list[list[int]]]]  # ids, aliases, nearby
     task: Task
     code_digest: bytes
+    chunk_digests: ChunkDigests  # of the chunks that the files of a "screen" task have
 
 
 def build_blocks(
@@ -110,20 +113,27 @@ def run_builder_processes(
     site_ids: tuple[str, ...],
     blocks: Sequence[History],
     task: Task = "build",
-) -> Generator[None, None, None]:
-    """Write the files of `blocks` in child processes. Yield every POLL_PERIOD_S until they end."""
+    chunk_digests: ChunkDigests | None = None,
+) -> Generator[bool, None, None]:
+    """Write the files of `blocks` in child processes. Yield every POLL_PERIOD_S until they end.
+
+    Each result is whether all of them have succeeded.
+    """
     count = min(len(os.sched_getaffinity(0)), MAX_PROCESS_COUNT, len(blocks))
-    pids = []
+    pids, success_count = [], 0
     pin_release()  # which a site has done at its start
     try:
         with suppress(OSError):
             for index in range(count):
-                pids.append(_spawn_builder(state_directory, site_ids, blocks[index::count], task))
-        yield
+                part = blocks[index::count]
+                pids.append(_spawn_builder(state_directory, site_ids, part, task, chunk_digests))
+        yield False
         while pids:
             time.sleep(POLL_PERIOD_S)
-            pids = [pid for pid in pids if not os.waitpid(pid, os.WNOHANG)[0]]
-            yield
+            statuses = dict(os.waitpid(pid, os.WNOHANG) for pid in pids)
+            success_count += sum(statuses.get(pid) == 0 for pid in pids)
+            pids = [pid for pid in pids if pid not in statuses]
+            yield success_count == count
     finally:
         for pid in pids:
             os.kill(pid, signal.SIGKILL)
@@ -151,10 +161,12 @@ def _spawn_builder(
     site_ids: tuple[str, ...],
     blocks: Sequence[History],
     task: Task,
+    chunk_digests: ChunkDigests | None = None,
 ) -> int:
     items = [(block.detector_ids, block.aliases, block.nearby.tolist()) for block in blocks]
     parameters, annotations = blocks[0].parameters, blocks[0].annotations
-    job = _Job(parameters, annotations, site_ids, items, task, compute_code_digest())
+    digests = compute_code_digest(), chunk_digests or {}
+    job = _Job(parameters, annotations, site_ids, items, task, *digests)
     content = msgpack.encode(job)
     with open(create_memory_file("splitcast-history", len(content)), "wb", 0) as file:
         file.write(content)
@@ -173,9 +185,9 @@ def _run_job(state_directory: Path, job: _Job) -> None:
     with closing(ReadingStore(state_directory, job.parameters.interval_s)) as store:
         loaded = (_load_block(create_file(block), block) for block in blocks)
         if job.task == "export":
-            ScreeningFile(state_directory, store).save_snapshots(loaded)
+            ScreeningFile(state_directory, store).save_snapshots(map(_screen_block, loaded))
             return
-        screened: Iterator[tuple[History, ChunkDigests]] = ((block, {}) for block in loaded)
+        screened = _complete_blocks(store, loaded, job)
         if job.task == "build":
             screened = build_blocks(store, job.site_ids, blocks, lambda: None)
         with ThreadPoolExecutor(1) as executor:  # the next block is screened during a flush
@@ -188,8 +200,26 @@ def _load_block(file: HistoryFile, block: History) -> History:
     loaded = block.create_empty_copy()
     if file.load_readings(loaded) is None:
         raise SplitcastError(f"{file.index_path} is missing or invalid")
-    loaded.screen_readings()  # a file may have derived readings
     return loaded
+
+
+def _screen_block(block: History) -> History:
+    block.screen_readings()  # a file may have derived readings
+    return block
+
+
+def _complete_blocks(
+    store: ReadingStore, blocks: Iterator[History], job: _Job
+) -> Iterator[tuple[History, ChunkDigests]]:
+    """Add the readings that derived `blocks` lack, such as an import, and screen them once."""
+    while batch := list(islice(blocks, BATCH_BLOCK_COUNT)):
+        digests, day_count = dict.fromkeys(batch, job.chunk_digests), job.parameters.history_days
+        for block, changes in compare_chunks(store, day_count, digests, lambda: None):
+            if changes is None:
+                raise SplitcastError("a derived block has a reading that the store lacks")
+            block.add_unscreened_readings(changes)
+        # Without digests, a start compares every chunk. Some may have a new detector's readings.
+        yield from ((_screen_block(block), {}) for block in batch)
 
 
 if __name__ == "__main__":

@@ -89,6 +89,7 @@ class _Candidate:
     digests: ChunkDigests
     is_saved: bool
     is_complete: bool = True  # false if the store may have older readings of a new detector
+    version: int | None = None  # of the store, if its chunks have been compared since then
 
 
 class HistoryLoader:
@@ -164,7 +165,7 @@ class HistoryLoader:
             with self.history.group_writes():
                 added = [
                     block.try_add_readings(merge_blocks(items), RECENT_TIMEOUT_S, is_scattered)
-                    for block, items in (take_turns if is_scattered else iter)(parts.items())
+                    for block, items in take_turns(parts.items())
                 ]
             if all(added):
                 for version in versions:
@@ -247,7 +248,7 @@ class HistoryLoader:
                 is_complete &= not any(states[source].is_outdated for source in sources)
                 history = derive_block(self._store, new.detector_ids, block, sources)
                 candidates.append(_Candidate(block, history, digests, False, is_complete))
-            self._screen_in_processes(candidates)
+            self._screen_in_processes(candidates, digests)
             self._adopt_candidates(candidates, lambda: None)
         if not all(block.is_loaded for block in blocks):
             self.update_blocks()
@@ -472,41 +473,43 @@ class HistoryLoader:
         """Load each block when its file appears. Yield a few times a second."""
         for block in (waiting := set(blocks)):
             self._states[block].file.delete_files()
+        version, had_future = self._store.get_version(), self.future_timestamp is not None
         polls = run_builder_processes(self._state_directory, self.history.detector_ids, blocks)
         with closing(polls):
             for _ in polls:
                 self.load_changes()
                 ready = [block for block in waiting if self._states[block].file.index_path.exists()]
                 waiting.difference_update(ready)
-                self._load_files(ready, self.load_changes)
+                candidates = self._read_files(ready)
+                versions = range(version + 1, self._store.get_version() + 1)
+                if not had_future and all(map(self._store.get_write, versions)):
+                    for candidate in candidates:  # adding those posts costs less than a comparison
+                        candidate.version = version
+                self._adopt_candidates(candidates, self.load_changes)
                 yield
 
-    def _add_missing_chunks(self, candidates: list[_Candidate]) -> None:
-        """Add an import that the candidates lack, so that they are screened only once."""
-        current = read_settled_digests(self._store, self._find_times())
-        day_count = self.history.parameters.history_days
-        digests = {item.history: item.digests for item in candidates}
-        invalid = set()
-        for history, changes in compare_chunks(self._store, day_count, digests, lambda: None):
-            if changes is None:
-                invalid.add(history)
-            else:
-                history.add_unscreened_readings(changes)
-        for item in candidates:
-            item.digests = item.digests if item.history in invalid else current
+    def _screen_in_processes(self, candidates: list[_Candidate], digests: ChunkDigests) -> None:
+        """Replace each history by its completed and screened file. `digests` are those of all.
 
-    def _screen_in_processes(self, candidates: list[_Candidate]) -> None:
-        """Replace each history by its screened file. The worker's own thread would pause."""
-        if candidates and not self._is_read_only:
-            self._add_missing_chunks(candidates)
-            for item in candidates:
-                with suppress(OSError):  # without digests, a start would compare every chunk
-                    self._states[item.block].file.save_readings(item.history, {})
-            by_block, site_ids = {x.block: x for x in candidates}, self.history.detector_ids
-            polls = run_builder_processes(self._state_directory, site_ids, [*by_block], "screen")
-            deque(polls, maxlen=0)
-            for loaded in self._read_files([*by_block]):
-                by_block[loaded.block].history = loaded.history
+        In the worker, the merge of a live feed's chunks alone would hold the GIL for seconds.
+        """
+        if not candidates or self._is_read_only:
+            return
+        version = self._store.get_version()
+        current, is_saved = read_settled_digests(self._store, self._find_times()), True
+        for item in candidates:
+            try:
+                self._states[item.block].file.save_readings(item.history, {})
+            except OSError:
+                is_saved = False
+        by_block, site_ids = {x.block: x for x in candidates}, self.history.detector_ids
+        *_, has_succeeded = run_builder_processes(
+            self._state_directory, site_ids, [*by_block], "screen", digests
+        )
+        for loaded in self._read_files([*by_block]):
+            (item := by_block[loaded.block]).history = loaded.history
+            if has_succeeded and is_saved:
+                item.digests, item.version = current, version
 
     def _adopt_candidates(
         self,
@@ -521,13 +524,12 @@ class HistoryLoader:
         if not candidates:
             return
         latest_timestamps = {item.history: item.history.latest_timestamp for item in candidates}
-        version, valid = self._store.get_version(), {item.history: item for item in candidates}
-        for history, changes in compare_chunks(
-            self._store,
-            self.history.parameters.history_days,
-            {item.history: item.digests for item in candidates},
-            after_span,
-        ):
+        valid = {item.history: item for item in candidates}
+        versions = [item.version for item in candidates if item.version is not None]
+        version = min(versions, default=self._store.get_version())
+        digests = {item.history: item.digests for item in candidates if item.version is None}
+        day_count = self.history.parameters.history_days
+        for history, changes in compare_chunks(self._store, day_count, digests, after_span):
             if changes is None:
                 self._states[valid.pop(history).block].is_outdated = True
             elif deferred is None or is_near(changes, latest_timestamps[history] or 0):

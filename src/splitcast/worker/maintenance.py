@@ -18,6 +18,7 @@ from splitcast.protocol.clock import compute_phase
 from splitcast.schema.problems import Problem
 from splitcast.storage.readings.changes import run_operations
 from splitcast.storage.readings.store import ReadingStore
+from splitcast.system.foreground import take_turns
 from splitcast.system.tuning import release_free_memory
 from splitcast.worker.monitors.site_monitor import SiteMonitor
 from splitcast.worker.runtime import SiteRuntime
@@ -94,7 +95,7 @@ class Maintenance:
         history, publisher = runtime.engine.history, runtime.engine.serving_publisher
         self._monitor.feed.observe_age(publisher.get_origin(arrival_time), history.latest_timestamp)
         if runtime.network:
-            for block in history.blocks:
+            for block in take_turns(history.blocks):
                 prepare_typical(block, backend.get_origin() + history.grid.interval_s)
             self._monitor.observe_site()
             if backend.role:

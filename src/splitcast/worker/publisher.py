@@ -39,17 +39,28 @@ class RecordPublisher:
         self._contents: tuple[Parts, Parts] = (), ()
         self._status, self._status_expiry = b"", 0.0
         self._status_key: object = None
+        self._prepared: PreparedForecast | None = None  # the last published one
         self._published_engine: Engine | None = None  # of the last published forecast
 
     def expire_status(self) -> None:
         """Any thread may call it."""
         self._status_expiry = 0.0
 
+    def is_current(self) -> bool:
+        """Return whether a large site's last piece of work has left the publication as it is."""
+        publisher, now = self._runtime.engine.serving_publisher, read_monotonic()
+        return (
+            publisher.is_large
+            and now < self._status_expiry
+            and publisher.refresh_publication(now, time.time(), True) is self._prepared is not None
+        )
+
     def publish_state(self, keeps_readings: bool = False) -> Publication:
         """`keeps_readings` is for a caller that lets the engine work between its steps."""
         runtime, now = self._runtime, read_monotonic()
         network, publisher = runtime.network, runtime.engine.serving_publisher
-        prepared = network and publisher.refresh_publication(now, time.time(), keeps_readings)
+        wall = time.time()
+        prepared = publisher.refresh_publication(now, wall, keeps_readings) if network else None
         # A new engine forecasts a few blocks at a time. Its predecessor's forecast has all of them.
         is_new = runtime.engine is not self._published_engine
         if is_new and prepared and prepared.inputs.encoding.lacks_loaded_block:
@@ -60,7 +71,7 @@ class RecordPublisher:
         else:
             status = self._encode_status(now if network else runtime.engine, now)
             publication = Publication(status=status, publication_time=now)
-        self.refresh_time = now + MAX_PUBLICATION_PERIOD_S
+        self._prepared, self.refresh_time = prepared, now + MAX_PUBLICATION_PERIOD_S
         self._writer.advance_publication(publication)
         if prepared:  # a step can be longer than an interval, so each publication is a candidate
             runtime.detector_flags = prepared.forecast.detector_flags

@@ -25,7 +25,7 @@ from splitcast.settings.site_configuration import SiteConfiguration
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.storage.steps.reserve import release_space, reserve_space
 from splitcast.system.clocks import read_instant, read_monotonic
-from splitcast.system.foreground import leave_foreground, yield_to_foreground
+from splitcast.system.foreground import leave_foreground, run_in_foreground, take_turn
 from splitcast.system.priority import CpuWaitClock
 from splitcast.transport.network import PeerNetwork, open_listener
 from splitcast.worker.fencing import create_incarnation
@@ -151,7 +151,8 @@ class SiteRuntime:
             loader.load_recent_writes()  # the next maintenance loads any other change
             load_annotations(loader.history, configuration)
         edge_digest = engine.exchange.get_edge_digest()
-        engine.reconfigure(manifest, loader.history, options, read_instant())
+        with run_in_foreground():
+            engine.reconfigure(manifest, loader.history, options, read_instant())
         self.loader = loader
         if engine.publisher.snapshot:
             self._serving_loader = loader
@@ -240,15 +241,15 @@ class SiteRuntime:
 
     def _load_history(self, configuration: SiteConfiguration) -> HistoryLoader:
         """Only the blocks whose detectors or links have changed are screened again."""
-        yield_to_foreground()  # only twice, since each call may delay the change by 0.5 s
-        loader = create_history_loader(configuration, self._readings, self.loader)
+        with take_turn():
+            loader = create_history_loader(configuration, self._readings, self.loader)
         if loader is not self.loader:
             loader.load_new_blocks(self.loader)
         loader.history.set_links(configuration.manifest.links)
         load_annotations(loader.history, configuration)
         partition = tuple(block.detector_ids for block in loader.history.blocks)
-        yield_to_foreground()
-        self.engine.model.prepare_layout(configuration.manifest, partition)
+        with take_turn():
+            self.engine.model.prepare_layout(configuration.manifest, partition)
         loader.read_new_versions()  # the screening of an import would delay the change
         return loader
 

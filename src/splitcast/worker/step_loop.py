@@ -138,7 +138,7 @@ class StepLoop:
                         self._renew_due_inputs()
             except TrainingEndedError:
                 pass
-        if now >= step_time or now >= publisher.refresh_time:
+        if now >= publisher.refresh_time or (now >= step_time and not publisher.is_current()):
             self.publish_forecast(keeps_readings=True)
 
     def _renew_due_inputs(self) -> None:
@@ -148,13 +148,11 @@ class StepLoop:
             self._runtime.renew_inputs()
 
     def _delay_idle_work(self, network: PeerNetwork) -> None:
-        """Wait for posts, which would get half of the GIL, and for the step's remaining frames."""
-        runtime, engine = self._runtime, self._runtime.engine
+        """Wait for a thread that has taken a turn, and for the step's remaining frames."""
+        engine = self._runtime.engine
         end_time = min(read_monotonic() + MAX_IDLE_DELAY_S, engine.get_due_time())
         while (now := read_monotonic()) < end_time and (
-            runtime.writing_thread_ids
-            or has_urgent_threads()
-            or (engine.exchange.unsent_costs and not engine.prefers_batches())
+            has_urgent_threads() or (engine.exchange.unsent_costs and not engine.prefers_batches())
         ):
             network.poll_connections(min(now + POLL_PERIOD_S, end_time))
 

@@ -1,16 +1,18 @@
 import os
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
 
 import numpy as np
 import pytest
 
 from splitcast.errors import CorruptStoreError, StorageError
+from splitcast.schema.readings import ReadingBlock
 from splitcast.storage.common.commit_marker import CommitMarker
 from splitcast.storage.common.lock import lock_site_directory
 from splitcast.storage.readings.changes import ChangePlanner, plan_post, run_operations
+from splitcast.storage.readings.operations import StoreReadings
 from splitcast.storage.readings.records import CHUNK_PREFIX
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.storage.readings.store_format import convert_format
@@ -181,3 +183,19 @@ store.close()
 os._exit(0)
 """
     subprocess.run([sys.executable, "-c", script], check=True, timeout=60)
+
+
+def test_version_of_a_post_is_not_returned_before_its_write_is_kept(store, monkeypatch):
+    """A loader would otherwise read the chunks, and screen every block of the post at once."""
+    keep_write, futures = store._keep_write, []
+
+    def read_write_meanwhile(*arguments):
+        futures.append(executor.submit(lambda: store.get_write(store.get_version())))
+        wait(futures, 0.2)
+        keep_write(*arguments)
+
+    monkeypatch.setattr(store, "_keep_write", read_write_meanwhile)
+    block = ReadingBlock(np.array([START]), ("a",), {"flow": np.ones((1, 1), np.float32)})
+    with ThreadPoolExecutor(1) as executor:
+        store.apply_operation(StoreReadings(time=START, block=block))
+    assert futures[0].result() is not None

@@ -5,7 +5,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -98,6 +98,7 @@ class ReadingStore:
         self._writes: dict[int, Chunk] = {}  # by version: all that a post to this process changed
         self._write_sizes: dict[int, int] = {}  # the bytes of their values
         self._writes_lock = threading.Lock()
+        self._commit_lock = threading.Lock()  # from a commit until `written_version` has it
         self._chunk_cache: ChunkCache = {}
         self.written_version = 0  # after this process's last operation, and so durable
         try:
@@ -121,28 +122,31 @@ class ReadingStore:
             if isinstance(item, MergeRecords) and (item.screening or item.screening_part):
                 self._write_restored_screening(item)
         results, writes = [], dict[int, Chunk]()
-        with self.open_records(is_read_only=False) as records:
-            first_version = records.metadata.version
-            cache, self._chunk_cache = self._chunk_cache, {}  # until the commit has succeeded
-            for operation in operations:
-                records.begin_operation()
-                previous_version = records.metadata.version
-                state_machine = StateMachine(records, cache)
-                results.append(state_machine.apply_operation(operation))
-                version, posted = records.metadata.version, state_machine.posted_chunks
-                if posted and version > previous_version:
-                    writes[version] = merge_chunks(posted) if len(posted) > 1 else posted[0]
-            records.metadata.applied_index = log_index or records.metadata.applied_index
-            records.write_metadata()
-            commit_id, summary = records.transaction.id(), self._summary
-        self._chunk_cache = cache
-        for version, write in writes.items():
-            self._keep_write(version, write)
-        has_only_posts = 0 < len(writes) == records.metadata.version - first_version
-        if has_only_posts and commit_id == summary.commit_id + 1 and summary.latest_timestamp:
-            timestamps = summary.latest_timestamp, *map(Chunk.get_last_timestamp, writes.values())
-            self._summary = _Summary(commit_id, records.metadata, max(timestamps))
-        self.written_version = records.metadata.version
+        with ExitStack() as locks:
+            with self.open_records(is_read_only=False) as records:
+                first_version = records.metadata.version
+                cache, self._chunk_cache = self._chunk_cache, {}  # until the commit has succeeded
+                for operation in operations:
+                    records.begin_operation()
+                    previous_version = records.metadata.version
+                    state_machine = StateMachine(records, cache)
+                    results.append(state_machine.apply_operation(operation))
+                    version, posted = records.metadata.version, state_machine.posted_chunks
+                    if posted and version > previous_version:
+                        writes[version] = merge_chunks(posted) if len(posted) > 1 else posted[0]
+                records.metadata.applied_index = log_index or records.metadata.applied_index
+                records.write_metadata()
+                commit_id, summary = records.transaction.id(), self._summary
+                locks.enter_context(self._commit_lock)
+            self._chunk_cache = cache
+            for version, write in writes.items():
+                self._keep_write(version, write)
+            has_only_posts = 0 < len(writes) == records.metadata.version - first_version
+            if has_only_posts and commit_id == summary.commit_id + 1 and summary.latest_timestamp:
+                timestamps = map(Chunk.get_last_timestamp, writes.values())
+                latest_timestamp = max(summary.latest_timestamp, *timestamps)
+                self._summary = _Summary(commit_id, records.metadata, latest_timestamp)
+            self.written_version = records.metadata.version
         if not self._is_worker:  # the worker watches for this, and not for its own writes
             with suppress(OSError):
                 os.utime(self._directory)
@@ -202,7 +206,10 @@ class ReadingStore:
 
     def get_version(self) -> int:
         """Return a counter that every write increases, in any process. An empty store has 0."""
-        return self._get_summary().metadata.version
+        if (version := self._get_summary().metadata.version) > self.written_version:
+            with self._commit_lock:  # or the caller would take a post for another process's write
+                pass
+        return version
 
     def get_rewrite_version(self) -> int:
         """Return the newest version that a follower cannot reach by merging blocks."""

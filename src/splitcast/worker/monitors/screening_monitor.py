@@ -12,6 +12,7 @@ from splitcast.region.documents import get_document_directory
 from splitcast.schema.problems import Problem
 from splitcast.schema.status import SiteStatus
 from splitcast.settings.annotations import ANNOTATIONS_FILE, Annotation, read_annotations
+from splitcast.system.foreground import take_turns
 from splitcast.worker.history_builder import save_snapshots_in_process
 from splitcast.worker.period_guard import list_period_problems
 from splitcast.worker.screening_file import ScreeningFile
@@ -51,6 +52,8 @@ class ScreeningMonitor:
         """Call it after changes and every few seconds, on a thread that may block."""
         self.apply_annotations()
         history = self._get_history()
+        for block in take_turns(history.blocks):
+            block.get_screening_report(origin)  # which the block keeps until it changes
         self._report = history.get_screening_report(origin)
         self._annotation_faults = list(_list_faults(self._annotations or (), history, origin))
         self._file.save_if_changed(history, save_snapshots_in_process)
