@@ -8,6 +8,7 @@ import shutil
 import signal
 from unittest.mock import AsyncMock, Mock
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -27,6 +28,7 @@ from splitcast.settings.site_configuration import (
     load_site_configuration,
     write_settings,
 )
+from splitcast.system.caches import FileRead
 from splitcast.system.files import replace_file, write_toml
 from tests.support.cluster import create_two_site_region
 
@@ -132,4 +134,26 @@ def test_server_parses_the_file_itself_if_the_child_is_killed(directory, monkeyp
     loader.load_changes(running)
     run_reads(loader)
     assert "cannot parse a large file" in caplog.text
+    assert loader.load_changes(running).configuration.manifest.sites["a"].detectors[-1] == "new"
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_no_load_parses_the_file_of_a_killed_or_paused_child(directory, monkeypatch, signal_number):
+    """Requests wait for a load only briefly, so a slow one would let a revoked token in."""
+    start_process, pids = deferred_reads.start_process, []
+
+    async def start_and_signal(_, arguments, descriptors):
+        pids.append(await start_process(signal.pause, (), descriptors))
+        os.kill(pids[0], signal_number)
+        return pids[0]
+
+    monkeypatch.setattr(deferred_reads, "start_process", start_and_signal)
+    monkeypatch.setattr(deferred_reads, "CHILD_TIMEOUT_S", 0.1)
+    loader, running = ConfigurationLoader(None), load_site_configuration(directory)
+    add_detector(directory, "new")
+    loader.load_changes(running)
+    (read,) = loader.deferred_reads
+    asyncio.run(asyncio.wait_for(deferred_reads.run_deferred_read(read, loader.cache), 10))
+    assert not psutil.pid_exists(pids[0])
+    monkeypatch.setattr(FileRead, "call_function", Mock(side_effect=OSError))
     assert loader.load_changes(running).configuration.manifest.sites["a"].detectors[-1] == "new"

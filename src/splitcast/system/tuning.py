@@ -49,8 +49,8 @@ def set_full_collection_threshold(threshold: int) -> None:
 @contextmanager
 def pause_garbage_collection() -> Iterator[None]:
     """Building a hub's manifest would cause a full collection, which holds the GIL for 90 ms."""
-    was_enabled = gc.isenabled()
-    gc.disable()
+    if was_enabled := gc.isenabled():  # only the thread that disables it enables it again
+        gc.disable()
     try:
         yield
     finally:
