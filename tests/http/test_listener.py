@@ -113,6 +113,24 @@ def test_server_at_its_soft_limit_accepts_only_while_the_other_is_paused(two_ser
         assert {main.send_request(encode_request()).status for _ in range(20)} == {200}
 
 
+def test_soft_limit_ends_when_the_other_servers_are_full(tmp_path, monkeypatch):
+    monkeypatch.setattr(listener, "MAX_DEFERRAL_S", 60)
+    monkeypatch.setattr(listener, "MAX_LIMITED_DEFERRAL_S", 60)
+    api_limits = limits.ApiLimits(max_connections=32)  # which admits 28 clients
+    with closing(RunningApi(tmp_path, False, api_limits)) as main:
+        table, listening_socket = ServerTable(main.table.descriptor, 1), main.listener.socket.dup()
+        with closing(RunningApi(tmp_path, False, api_limits, table, listening_socket)) as extra:
+            main.listener.soft_limit = 5
+            wait_until(
+                lambda: (
+                    main.send_request(encode_request()).status == 200
+                    and main.server.counters.open_connections >= 20
+                ),
+                timeout_s=10,
+            )
+            assert extra.server.counters.open_connections >= 28
+
+
 def test_accepting_resumes_after_descriptor_exhaustion(api, monkeypatch, caplog):
     def fail_accept(_):
         raise OSError(errno.EMFILE, "Too many open files")

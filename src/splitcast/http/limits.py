@@ -94,7 +94,7 @@ class ConnectionLimiter:
         self._limits = limits
         self._counters, self._table = counters, table
         self.max_connections = count = reserve_descriptors(limits.max_connections)
-        self._max_admitted_count = max(count - ceil(count * UNADMITTED_FRACTION), 1)
+        self.max_admitted_count = max(count - ceil(count * UNADMITTED_FRACTION), 1)
         self._admitted: set[LimitedConnection] = set()
         self._unadmitted: OrderedDict[LimitedConnection, None] = OrderedDict()  # oldest first
         self._idle_candidates: list[LimitedConnection] = []  # the longest idle last
@@ -125,7 +125,7 @@ class ConnectionLimiter:
         if connection in self._unadmitted:
             if not self.has_room():
                 return False
-            if len(self._admitted) >= self._max_admitted_count:
+            if len(self._admitted) >= self.max_admitted_count:
                 self.abort_connection(self._idle_candidates.pop(), "connection_limit")
             del self._unadmitted[connection]
             self._admitted.add(connection)
@@ -133,7 +133,7 @@ class ConnectionLimiter:
 
     def has_room(self) -> bool:
         """Return whether another connection can be admitted, perhaps instead of an idle one."""
-        if len(self._admitted) < self._max_admitted_count:
+        if len(self._admitted) < self.max_admitted_count:
             return True
         now, candidates = read_monotonic(), self._idle_candidates
         if not candidates and now >= self._idle_search_time + IDLE_SEARCH_PERIOD_S:

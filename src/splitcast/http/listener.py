@@ -5,7 +5,7 @@ second, so a feed or health check would wait behind reconnecting clients for man
 
 All server processes of a site accept from one socket. One that has more connections than another
 leaves new ones to that process, unless it fails to take them. So does one that has reached its
-`soft_limit`, however many the others have.
+`soft_limit`, until the others are full.
 """
 
 import asyncio
@@ -103,8 +103,20 @@ class Listener:
     def get_pending_count(self) -> int:
         return len(self._tasks) + self._handshakes.client_count
 
+    def compute_load_limit(self) -> float:
+        """Return `soft_limit` while another process has room, and else inf."""
+        if self.soft_limit == inf or self._get_lowest_load() >= self._limiter.max_admitted_count:
+            return inf
+        return self.soft_limit
+
+    def _get_lowest_load(self) -> float:
+        """Return that of the other processes."""
+        loads = self._table.list_loads()
+        loads[self._table.server_index] = inf
+        return min(loads)
+
     def _share_pending_count(self) -> None:
-        is_available = self._is_accepting and self._get_load() < self.soft_limit
+        is_available = self._is_accepting and self._get_load() < self.compute_load_limit()
         count = self.get_pending_count() if is_available else inf
         self._table.pending_counts[self._table.server_index] = count
 
@@ -121,13 +133,12 @@ class Listener:
 
     def _get_share(self) -> int:
         """Return how many connections this process should accept now."""
-        loads, own_load, now = self._table.list_loads(), self._get_load(), monotonic()
-        loads[self._table.server_index] = inf
-        if (lowest_load := min(loads)) == inf:
+        if (lowest_load := self._get_lowest_load()) == inf:
             return ACCEPT_BATCH_SIZE
-        max_load = min(lowest_load * (1 + MAX_EXCESS_FRACTION) + MAX_EXCESS_COUNT, self.soft_limit)
+        own_load, load_limit, now = self._get_load(), self.compute_load_limit(), monotonic()
+        max_load = min(lowest_load * (1 + MAX_EXCESS_FRACTION) + MAX_EXCESS_COUNT, load_limit)
         share = max_load - own_load
-        max_deferral_s = MAX_DEFERRAL_S if own_load < self.soft_limit else MAX_LIMITED_DEFERRAL_S
+        max_deferral_s = MAX_DEFERRAL_S if own_load < load_limit else MAX_LIMITED_DEFERRAL_S
         if share >= 1 or lowest_load != self._deferral[0]:
             self._deferral = -inf if share >= 1 else lowest_load, now
         elif now - self._deferral[1] > max_deferral_s:

@@ -196,8 +196,8 @@ class ServerPool:
             mean_load = sum(loads.values()) / len(loads)
             if count := count_excess_connections(int(load), mean_load, cpu_shares.get(index, 0)):
                 (self._processes[index] if index else self.api.limiter).shed_connections(count)
-        excess_count = self.api.counters.open_connections - self._listener.soft_limit
-        if excess_count > 0 and loads.keys() - {0}:
+        excess_count = self.api.counters.open_connections - self._listener.compute_load_limit()
+        if excess_count > 0:
             self.api.limiter.shed_connections(int(min(excess_count, MAX_SHED_COUNT)))
 
     def _apply_count(self) -> None:
