@@ -31,6 +31,10 @@ def test_random_schedule_violates_no_promise(seed):
     assert min(outcome.counts[name] for name in ("updates", "gradients", "forecasts")) > 0
 
 
+def test_embedding_that_two_faults_corrupt_is_not_renewed_as_the_true_one():
+    assert run_schedule(generate_schedule(711248, digest_model=True)).violation is None
+
+
 @pytest.mark.parametrize("seed", range(10))
 @pytest.mark.parametrize("kind", [FaultKind.FULL_DISK, FaultKind.SLOW_DISK])
 def test_engines_are_replaced_during_disk_faults(seed, kind):

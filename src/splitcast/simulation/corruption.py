@@ -83,5 +83,5 @@ def _get_row_size(message: Message) -> int:
 def _change_content(message: Message, **fields: object) -> Message:
     """Another live embedding has another id, so renewals of the true one do not renew it."""
     if message.kind is MessageKind.LIVE_EMBEDDING:
-        fields["embedding_id"] = message.embedding_id ^ 1
+        fields["embedding_id"] = (message.embedding_id + 1) % 2**32  # also after a second fault
     return replace(message, **fields)
