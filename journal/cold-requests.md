@@ -66,7 +66,7 @@ of its threads, led by zstd, `memmove`, `memcmp`, page faults and TLS. Each link
 Encoding a step once for all followers, outside the loop, is untried. 1,000 streams miss 10 ms without replicas too (15 ms).
 
 ## One-core machines
-docs/serving-performance.md has the alternating runs: no errors for either server. The test is smaller than the one that
+serving-figures-before-0.7.0.md has the alternating runs: no errors for either server. The test is smaller than the one that
 showed the problem (8 machines, not 100), and nginx ran beside the training sites. The generator sent 63-91% of its requests over
 1 ms late, and the medians of both servers are alike, so its machine probably limited the load. Three earlier runs of the sites alone had
 no errors at the hub, and 689 of 32,181, 0 and 0 with aligned polls. The cause of the first was not established.

@@ -12,7 +12,8 @@ wrong. Give each server a fair share of a core.
 
 A site's own clients can apparently cause the same. In run 15 of the [national fault check](../national-faults.md), the hub's `site update` caused four or five reloads in 6 s at each replica. Requests timed out,
 and their clients reconnected. The epoch then rose by 7 within 16 s, all three replicas answered direct polls with 503, and 105,958 requests failed in 20 s. A sample soon afterwards had the CPUs 25% idle.
-The likely cause, which no profile has confirmed, is that the first server runs the replication on the loop that also takes a third of the TLS handshakes.
-The next thing to try is that it accepts connections only when the extra servers do not (`Listener._get_share`).
+`benchmarks.busy_site.stall` reproduced that, with 8 and 11 elections. The first server ran the replication on the loop that also took its share of the clients.
+It now keeps at most 256 connections, which left one election in each of three runs, and a reload no longer stalls the site ([the runs](../large-reloads.md#after-a-stall)).
+The national fault check has not been repeated with that. A server that the machine itself starves remains open.
 
 Test: `tests/replication/test_simulator.py::test_starved_trainer_keeps_its_epoch`.
