@@ -85,6 +85,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [Controls, slices and member cases of the backtest](controls.md)
 - [Backtests with dead detectors and wrong readings](input-faults.md)
 - [The pretrained model against release 0.3.0](accuracy-against-0.3.0.md)
+- [The accuracy and leakage of release 0.7.0](accuracy-of-0.7.0.md)
 
 ## Screening
 

@@ -20,5 +20,8 @@ more in unchanged PEMS04, at sites of 16 detectors, are unexplained too, so that
 Further pretraining with wrong scales and outages moved the test's forecast from 69% to 62% of the truth, which is also what it gives for traffic that has
 really halved ([faulty-fleets.md](../faulty-fleets.md#the-three-wrong-forecasts)).
 
+The release 0.7.0 gives 61.8% beside halved counts and 61.6% beside halved traffic; the weights of 0.6.0 give 70.2% and 69.1% in the same code.
+So the wrong value is further off than in 0.6.0. With both, the site is `undecided` and the interval covers 13 of 15 labels.
+
 **Test.** tests/history/test_disruptions.py: `test_outage_beside_a_changed_neighbor_is_undecided_and_covered`. Expected
 to fail: tests/history/test_inference_limits.py: `test_site_in_an_outage_ignores_neighbors_in_a_wrong_unit`.

@@ -14,6 +14,8 @@ interval covered 83%, 81% and 84%. Following or widening there would make most f
 We then pretrained with queues that grow into an outage, but kept the encoder. The test's probability rose only from 0.001 to 0.002
 ([faulty-fleets.md](../faulty-fleets.md#the-three-wrong-forecasts)).
 
+The release 0.7.0 gives 0.002, and 0.019 if 3 of the neighbor's detectors are in the queue. The weights of 0.6.0 give 0.001 and 0.010 in the same code. The test needs 0.5.
+
 **Open.** In an outage, that slot is the site's only evidence, and the same value of it precedes free flow more often than a
 queue. Sending the boundary detector's own speed would tell more, but would disclose its readings.
 

@@ -11,6 +11,8 @@ probabilities are 10 to 20 points off.
 true free-flow speed. With one hour of history, the Brier score fell by 19% on METR-LA and 9% on PEMS08
 ([faulty-fleets.md](../faulty-fleets.md#the-three-wrong-forecasts)).
 
+In the test's jam, the release 0.7.0 gives a probability of 0.0025, and the weights of 0.6.0 give 0.0004 in the same code. The test needs 0.5.
+
 **Failed attempts.** We scored the congestion probabilities of 300 new sites in each of PEMS04, PEMS08, AMSTERDAM and
 METR-LA. Raising each free-flow speed to the site's median cut the Brier score by 2% to 32%. But where a quarter of the
 detectors lie on slower roads, it raised that score 3- to 16-fold. Doing so only above 20% occupancy gained 15% and 20% on the
