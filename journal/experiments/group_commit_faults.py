@@ -130,8 +130,12 @@ def check_exports(undone_ids):
     times, expected = timestamps.tolist(), {}
     for timestamp, row in zip(times, flow.tolist(), strict=True):
         expected |= {(timestamp, x): y for x, y in zip(detector_ids[:-1], row, strict=False)}
-    for change_id, cells in acknowledged:
-        expected |= {} if change_id in undone_ids else cells
+    stored = dict(expected)
+    for change_id, cells in acknowledged:  # a change lacks the values that its post has repeated
+        expected |= {
+            x: y for x, y in cells.items() if change_id not in undone_ids or y == stored.get(x)
+        }
+        stored |= cells
     for replica in replicas:
         text = run_command("site", "export", replica.directory).stdout
         actual = {

@@ -137,3 +137,17 @@ def test_unanswered_upgrade_with_a_clock_that_is_ahead_withholds_only_the_past()
         driver.run_steps()
     corrected = start_site(SavedState(Provenance.SAVED, driver.engine.checkpoint))
     assert count_next_live_slots(corrected) > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PV6: the earlier clock is trusted")
+@pytest.mark.parametrize(("own_day", "neighbor_day"), [(10, 30), (30, 10)])
+def test_lost_site_that_no_neighbor_remembers_withholds_up_to_the_later_clock(
+    own_day, neighbor_day
+):
+    driver = EngineDriver(saved_state=SavedState(Provenance.LOST))
+    driver.now = Instant(driver.now.monotonic, START_WALL + own_day * 86400)
+    while not driver.engine.recovery.has_saved_step:
+        elapsed_s = driver.now.wall - START_WALL + (neighbor_day - own_day) * 86400
+        driver.deliver_frame(FIRST, wall=START_WALL + elapsed_s, region_time=1.001 * elapsed_s)
+        driver.run_steps()
+    assert driver.engine.model._network.ledger.is_withheld(START_WALL + 29 * 86400)
