@@ -290,3 +290,17 @@ def test_plain_http_poll_loads_no_trusted_certificates(site, monkeypatch):
         site.start_source(url=feed.url)
         site.run_poll()
     assert (site.get_flows(), loads) == ({(0, "a"): 15}, [])
+
+
+def test_redirect_from_plain_http_to_https_verifies_the_certificate(site, tmp_path):
+    (path := tmp_path / "server.pem").write_bytes(generate_api_identity([]).encode_pem())
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    context.load_cert_chain(path)
+    with run_feed_server(lambda _: format_reply(CSV), context) as target:
+        redirect = format_reply(status=302, Location=target.url)
+        with run_feed_server(lambda _: redirect) as feed:
+            site.start_source(url=feed.url)
+            assert list_codes(site.run_poll()) == ["source_unreachable"]
+            site.start_source(url=feed.url, ca_file=str(path))
+            assert not site.run_poll().errors
+    assert site.get_flows() == {(0, "a"): 15}
