@@ -27,6 +27,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [The small step record](step-record.md)
 - [Why the rewritten step was no cheaper](step-profile.md)
 - [Late steps in the minute's burst](late-steps.md)
+- [The reference load on fewer cores, and its disk writes](fewer-cores.md)
 - [Generated loops instead of NumPy's calls](generated-loops.md)
 - [Checkpoint size](checkpoint-size.md)
 - [The minute's readings](minute-burst.md)
