@@ -415,3 +415,19 @@ def test_change_of_the_store_during_a_change_of_the_blocks_is_kept(store, monkey
     else:
         site.follow_store()
     site.check_history()
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_new_loader_has_every_post_and_adds_none_to_a_shared_block_again(store, seed):
+    site, choice = Site(store), random.Random(seed)
+    previous = site.loader
+    site.loader = site.start_loader([tuple("abdg"), tuple("ehjk"), PARTITION[2]], previous)
+    for _ in range(6):
+        row = choice.choice([site.row_count, site.row_count - 1, choice.randrange(1700)])
+        site.post_readings([row], choice.sample(DETECTOR_IDS, 6))
+        choice.choice([previous.load_recent_writes, previous.load_changes, lambda: None])()
+    with patch.object(site.loader.history.blocks[2], "compare_readings") as compare_readings:
+        site.loader.continue_from(previous)
+    assert not compare_readings.called and site.loader.has_version(previous._loaded_version)
+    site.follow_store()
+    site.check_history()

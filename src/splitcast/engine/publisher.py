@@ -41,7 +41,7 @@ LARGE_RENEWAL_LEAD = 0.5
 # arrived. Its inputs then outlast the next step, and a pause of 0.4 s at any time.
 EARLY_RENEWAL_LEAD = 0.85
 # Steps and renewals in a row that may keep outdated readings, if no time is left between them.
-MAX_KEPT_COUNT = 4
+MAX_KEPT_COUNT = 2
 # A new origin waits for its readings for a time in this range, which depends on the site. Otherwise
 # the site and all its neighbors would compute their forecasts twice at the start of each interval.
 ORIGIN_DELAY_RANGE_S = (2.0, 5.0)

@@ -30,7 +30,7 @@ from splitcast.schema.quantities import HORIZONS_MIN, Quantity
 
 # A detector costs about twice as much here as in its block's pass.
 MAX_CHANGED_SHARE = 1 / 3
-MAX_PASS_COLUMN_COUNT = 300  # which take about as long as 6 blocks
+MAX_PASS_COLUMN_COUNT = 400  # which take about as long as 6 blocks
 NETWORK_COLUMN_COUNT = 160  # per call, since the cost of attention is quadratic
 _LAGS = np.arange(1, COVARIATE_LAGS[-1] + 1)
 

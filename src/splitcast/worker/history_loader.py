@@ -253,6 +253,18 @@ class HistoryLoader:
         if not all(block.is_loaded for block in blocks):
             self.update_blocks()
 
+    def continue_from(self, previous: "HistoryLoader") -> None:
+        """Bring the new blocks up to date. `previous` has done that for the shared ones meanwhile.
+
+        Adding those posts to every block again would take the longer, the later the site is.
+        """
+        with self._locks.changes, self._locks.recent:
+            version, end = self._store.get_version(), get_loadable_end()
+            blocks = [x for x in self.history.blocks if x.is_loaded and x not in previous._states]
+            self._apply_changes(self._read_changes(blocks, self._loaded_version, version, end))
+            self._loaded_version = max(self._loaded_version, previous._loaded_version)
+            self._recent_version = max(self._recent_version, previous._recent_version)
+
     def update_blocks(self) -> None:
         """Load the remaining blocks, and build those again that are outdated. Posts do not wait.
 

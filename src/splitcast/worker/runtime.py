@@ -250,7 +250,8 @@ class SiteRuntime:
         partition = tuple(block.detector_ids for block in loader.history.blocks)
         with take_turn():
             self.engine.model.prepare_layout(configuration.manifest, partition)
-        loader.read_new_versions()  # the screening of an import would delay the change
+        if loader is not self.loader:
+            loader.continue_from(self.loader)
         return loader
 
     def _create_engine(self, configuration: SiteConfiguration, epoch: int) -> Engine:
