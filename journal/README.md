@@ -94,6 +94,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [The history of 20,000 detectors](large-history.md)
 - [Blocks: the model's cost follows the change](blocks.md)
 - [Scattered posts, and the work between a hub's steps](scattered-posts.md)
+- [Bursts of posts, and the starts of a large site](post-bursts.md)
 - [Following disruptions](disruptions.md)
 - [A frozen envelope, so that no rule can suppress a flag](envelope.md)
 
