@@ -33,3 +33,6 @@ for 0.75 s, and a forecast at 5,000 detectors takes up to 0.7 s more.
 Test: `tests/replication/test_simulator.py::test_forecasts_are_renewed_within_two_seconds_while_the_trainer_fails`.
 
 A suspension of the whole region has the same effect: four forecasts lacked a confirmed reading 0.1 s after it ended.
+
+**A large site takes longer.** On [several machines](../several-machines.md), each new trainer of a hub of 5,000 detectors needed 4.5 to 6.4 s from its election to its first forecast, so no step was saved for 6 to 7 s.
+The replicas served the inherited forecast meanwhile. A follower has no engine, and a new one forecasts every block before its first step ([RP56](bug-rp56-first-steps-save-null-blocks.md)). That time was not profiled.

@@ -16,4 +16,8 @@ and their clients reconnected. The epoch then rose by 7 within 16 s, all three r
 It now keeps at most 256 connections, which left one election in each of three runs, and a reload no longer stalls the site ([the runs](../large-reloads.md#after-a-stall)).
 The national fault check has not been repeated with that. A server that the machine itself starves remains open.
 
+On [several machines](../several-machines.md), the first trainer of a hub of 5,000 detectors on 6a2e9fc8 lost its role twice without a fault. After the first start, it lost its lease 5 s after its election.
+After a power loss of all three replicas, it handed over as `worker_stalled` after 40 ms, and the next election came 16 s later. The site gave no answer for 28 s, against 19 s after another such power loss.
+No reading was lost. The causes were not examined, so these may be another bug.
+
 Test: `tests/replication/test_simulator.py::test_starved_trainer_keeps_its_epoch`.

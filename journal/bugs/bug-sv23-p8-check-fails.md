@@ -15,6 +15,12 @@ several machines, which was not repeated, would probably fail there again.
 With the limit of 5 s, the fault harness ran all 30 scenarios with 20 sites on one shared machine: 0 of 538 cases were under 95% of their updates,
 no request of a healthy site failed, and every site served within 1.3 s.
 
+On two saturated cores, killed sites [served after 30 s once, and not within 40 s twice](../fewer-cores.md#a-restart-on-saturated-cores).
+
+**A hub, still open.** With 151 sites on 8 cores that were 87 to 95% busy, the hub's step thread ran for 0.42 s of each second, and waited for 0.33 s behind the servers.
+On [several machines](../several-machines.md), a hub of 5,000 detectors on 6a2e9fc8 kept 33% and 54% of its updates for about 20 s, both times when 18 of its 150 neighbors lost power. That violates P8, and its machine was half idle.
+Both periods overlapped an old correction, whose screening shares the GIL with the steps. That cause is a guess. On 511e3f13, without replicas and without a feed, the same kills cost no update, so this case has no test of its own.
+
 **The starved edge.** At 5 KB/s, a frame to each dead edge in turn held the send window. Once one silent edge has an unacknowledged
 frame and the window is short, silent edges are now probed only every 4 s. In the simulator, with six start times, the longest gap on the
 live edge fell from 8 to 17 steps to 4 or 5.
