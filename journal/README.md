@@ -56,6 +56,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [Several server processes, and a full site](several-servers.md)
 - [Reloads, stalls and rendering at a large site](large-reloads.md)
 - [Serving figures before 0.7.0](serving-figures-before-0.7.0.md)
+- [Figures that left the manual in 0.7.0](manual-figures-before-0.7.0.md)
 - [A publication that costs what has changed](publication.md)
 - [Tokens, the validator and the stream](publishing.md)
 - [Clients that fail over](client.md)
