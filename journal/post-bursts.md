@@ -88,3 +88,22 @@ So 6 GB needs means of under 5 bytes per detector and minute instead of 6.8, whi
 
 A usual step logs 21 KB, which is 3.7 GB a day. The rest of the log is each block's 100 KB of correlation sums, which are replaced at each of the first 16 changes of the serving weights, and then at every 16th.
 So a new site writes at this rate for its first hours. Those sums compress by only 5 to 11%.
+
+## The benchmark at 20,000 detectors
+
+`python -m benchmarks.large_site --detectors 20000 --no-backup` ran twice. The load average of the whole machine was 40 to 200.
+
+| | 26bd93b1 | 07ff624c |
+|---|---|---|
+| First start; restart, s | 221; 27 | 195; 33 |
+| Failed posts | 312 | 0 |
+| Longest time to a forecast, s: a probe; a post of the feed | Over 10; over 10 | 0.3; 2.4 |
+| The same during a new link | Over 10; 4.1 | Over 10; over 10 |
+| During a new detector: updates, %; seconds until its forecast | 58; 174 | 38; 125 |
+| Cores; batches a minute | 1.09; 7.5 | 1.17; 15 |
+
+The first run's failures began when its idle neighbors also missed steps for 1.6 to 2.5 s, which points to the shared disk. Those during the link came in both runs, and **are not explained.** The former table had 0.4 s and 98% there,
+so a regression is possible; no run of the former code was made on this machine. In a sample of that period, one thread held the loader's `changes` lock in `read_new_versions` to compare readings, and two others were waiting in that method.
+The pending import and the builders of the changed blocks were running too. A post that misses the direct path waits for that lock.
+
+The site of 200 detectors shared its cores and disk with a backup for its first minute.
