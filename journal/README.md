@@ -175,6 +175,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [The national load, and a generator that keeps up with it](national-load.md)
 - [What serving the national load costs](national-serving.md)
 - [Where the time of the national load goes](where-the-time-goes.md)
+- [The hub's worker under the national load](hub-worker.md)
 - [The promise checks](promise-check.md)
 - [Tables of the promise check at `7363543` and `206f72f`](promise-check-tables.md)
 - [The promise check of 0.7.0](promise-check-0.7.0.md)
