@@ -102,3 +102,17 @@ def test_corrections_follow_a_change_of_the_earlier_days(region, hub):  # noqa: 
     for block in history.blocks:
         block.past_results = {}
     assert_array_equal(corrected.values, predict_hub(restored, history, encoding.origin)[1].values)
+
+
+def test_earlier_days_follow_a_feed_that_catches_up_from_the_day_before(region, hub):  # noqa: F811
+    """Those readings are the block's newest ones, so they do not clear its `past_results`."""
+    model, history, *_ = hub
+    origin = NOON + DAY_S + INTERVAL_S
+    column_pass._get_days(predict_hub(model, history, origin)[0].live.blocks[0], "flow")
+    times = NOON + INTERVAL_S * np.arange(24)
+    flows = history.read_means(times - DAY_S + INTERVAL_S).round()
+    history.add_readings(ReadingBlock(times, history.detector_ids, {"flow": flows}))
+    inputs = predict_hub(model, history, origin)[0].live.blocks[0]
+    days = column_pass._get_days(inputs, "flow")
+    history.blocks[0].past_results = {}
+    assert_array_equal(days, column_pass._get_days(inputs, "flow"))

@@ -147,7 +147,7 @@ def _get_label_typical(
         offset_s = xxhash.xxh32_intdigest(history.detector_ids[0].encode()) * grid.interval_s
         stops = (x + grid.bin_s - (x + offset_s) % grid.bin_s for x in missing)
         spans = [range(x, y, grid.interval_s) for x, y in zip(missing, stops, strict=True)]
-        is_kept = _can_keep_typical(history, origin)
+        is_kept = can_keep_past_results(history, origin)
         new_times = np.array(sorted(set(missing).union(*spans if is_kept else ())))
         rows = compute_typical(history, new_times, max_bin_share, None, 0, separates_weekdays)
         values |= zip(new_times.tolist(), rows, strict=True)
@@ -209,12 +209,12 @@ def predict_typical(history: History, origin: int) -> Floats:
 
 def prepare_typical(history: History, origin: int) -> None:
     """Do most of the work of `predict_typical`, before the readings of `origin` arrive."""
-    if _can_keep_typical(history, origin):
+    if can_keep_past_results(history, origin):
         _get_exact_typical(history, origin)
 
 
-def _can_keep_typical(history: History, origin: int) -> bool:
-    """Return whether the typical values of `origin` read only means older than PAST_AGE_S."""
+def can_keep_past_results(history: History, origin: int) -> bool:
+    """Return whether the earlier days of `origin` have only means older than PAST_AGE_S."""
     return origin + MAX_LABEL_LEAD_S - DAY_S < (history.latest_timestamp or 0) - PAST_AGE_S
 
 

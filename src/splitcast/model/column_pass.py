@@ -16,6 +16,7 @@ import numpy as np
 
 from splitcast.compiler.padding import WIDTH_STEP
 from splitcast.compiler.shared_functions import compile_function
+from splitcast.history.baselines import can_keep_past_results
 from splitcast.history.column_view import BlockColumns, ColumnView
 from splitcast.history.deferral import DeferredReadings
 from splitcast.model import network
@@ -150,7 +151,8 @@ def _get_days(inputs: BlockInputs, quantity: Quantity) -> Floats:
 
     In the history, each value of one detector lies on another page.
     """
-    results, key = inputs.reader.history.past_results, (ColumnPass, quantity)
+    history, key = inputs.reader.history, (ColumnPass, quantity)
+    results = history.past_results if can_keep_past_results(history, inputs.origin) else {}
     kept: dict[int, Floats] = results.get(key, {})
     if (days := kept.get(inputs.origin)) is None:
         window = read_window(inputs.reader, quantity, np.array([inputs.origin]), _LAGS)
