@@ -48,6 +48,12 @@ def parse_scenario(text: str) -> tuple[str, float]:
 @click.option("--rate", default=1000.0, help="Forecast requests per second.")
 @click.option("--uneven", is_flag=True, help="Hubs, leaves and sites of 1 to 300 detectors.")
 @click.option(
+    "--detectors-per-site",
+    "detector_count",
+    type=click.IntRange(1),
+    help="From about 1,000, a site refreshes its blocks between the steps.",
+)
+@click.option(
     "--values",
     "checks_values",
     is_flag=True,

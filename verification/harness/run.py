@@ -50,6 +50,7 @@ class RunOptions:
     is_replicated: bool
     rate: float
     uneven: bool
+    detector_count: int | None  # per site
     peer_budget: int
     history_days: int
     base_port: int
@@ -65,6 +66,7 @@ def create_synthetic_region(options: RunOptions) -> Region:
     arguments = ["--sites", options.site_count, "--base-port", options.base_port]
     arguments += ["--peer-budget", options.peer_budget, "--history-days", options.history_days]
     arguments += ["--uneven"] if options.uneven else []
+    arguments += ["--detectors-per-site", options.detector_count] if options.detector_count else []
     replica_count = 3 if options.is_replicated else 1
     arguments += ["--replicas", replica_count] if options.is_replicated else []
     if options.has_namespaces:
