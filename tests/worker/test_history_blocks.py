@@ -431,3 +431,34 @@ def test_new_loader_has_every_post_and_adds_none_to_a_shared_block_again(store, 
     assert not compare_readings.called and site.loader.has_version(previous._loaded_version)
     site.follow_store()
     site.check_history()
+
+
+@pytest.mark.parametrize("is_after_adoption", [False, True])
+def test_import_during_a_change_of_the_blocks_delays_no_post(store, monkeypatch, is_after_adoption):
+    """A post needs the lock `recent`, so no chunk of the import may be read under it."""
+    site, run_builders = Site(store), history_loader.run_builder_processes
+    previous, read_chunk_part, lock_states = site.loader, store.read_chunk_part, []
+
+    def import_readings():
+        with patch.object(store, "_keep_write"):  # as for a write of another process
+            store.write_block(generate_readings(site.generator, range(100, 400)), False)
+
+    def import_after_builders(*arguments):
+        yield from run_builders(*arguments)
+        if not is_after_adoption:
+            import_readings()
+
+    def record_lock_state(*arguments):
+        lock_states.append(previous._locks.recent._is_owned())
+        return read_chunk_part(*arguments)
+
+    monkeypatch.setattr(history_loader, "MIN_PARALLEL_READING_COUNT", 0)
+    monkeypatch.setattr(history_loader, "run_builder_processes", import_after_builders)
+    monkeypatch.setattr(store, "read_chunk_part", record_lock_state)
+    site.loader = site.start_loader([tuple("abdg"), tuple("ehjk"), PARTITION[2]], previous)
+    if is_after_adoption:
+        import_readings()
+        site.loader.continue_from(previous)
+    assert lock_states and not any(lock_states)
+    site.follow_store()
+    site.check_history()

@@ -258,12 +258,12 @@ class HistoryLoader:
 
         Adding those posts to every block again would take the longer, the later the site is.
         """
-        with self._locks.changes, self._locks.recent:
+        with self._locks.changes:  # without `recent`, since the changes may be an import
+            self._recent_version = max(self._recent_version, previous._recent_version)
             version, end = self._store.get_version(), get_loadable_end()
             blocks = [x for x in self.history.blocks if x.is_loaded and x not in previous._states]
             self._apply_changes(self._read_changes(blocks, self._loaded_version, version, end))
             self._loaded_version = max(self._loaded_version, previous._loaded_version)
-            self._recent_version = max(self._recent_version, previous._recent_version)
 
     def update_blocks(self) -> None:
         """Load the remaining blocks, and build those again that are outdated. Posts do not wait.
@@ -493,10 +493,8 @@ class HistoryLoader:
                 ready = [block for block in waiting if self._states[block].file.index_path.exists()]
                 waiting.difference_update(ready)
                 candidates = self._read_files(ready)
-                versions = range(version + 1, self._store.get_version() + 1)
-                if not had_future and all(map(self._store.get_write, versions)):
-                    for candidate in candidates:  # adding those posts costs less than a comparison
-                        candidate.version = version
+                for candidate in candidates:
+                    candidate.version = None if had_future else version
                 self._adopt_candidates(candidates, self.load_changes)
                 yield
 
@@ -537,9 +535,16 @@ class HistoryLoader:
             return
         latest_timestamps = {item.history: item.history.latest_timestamp for item in candidates}
         valid = {item.history: item for item in candidates}
-        versions = [item.version for item in candidates if item.version is not None]
-        version = min(versions, default=self._store.get_version())
-        digests = {item.history: item.digests for item in candidates if item.version is None}
+        version = newest_version = self._store.get_version()
+        digests = {}
+        for item in candidates:
+            # Adding posts costs less than a comparison. Other writes would hold the locks too long.
+            if item.version is not None and all(
+                map(self._store.get_write, range(item.version + 1, newest_version + 1))
+            ):
+                version = min(version, item.version)
+            else:
+                digests[item.history] = item.digests
         day_count = self.history.parameters.history_days
         for history, changes in compare_chunks(self._store, day_count, digests, after_span):
             if changes is None:
