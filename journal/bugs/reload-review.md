@@ -10,7 +10,7 @@ Everything ran on two busy cores, so no time below is a benchmark.
 | A paused parser had no timeout. No later manifest, card or large document applied, and a starting site would never listen. | The server kills it after 10 s. | `test_no_load_parses_the_file_of_a_killed_or_paused_child` |
 | After a killed parser, the next load parsed the file under the reload lock. A revocation waits for that lock, and requests are held for only 1 s, so a longer parse would let a revoked token in. | A thread parses it outside the lock. A load repeats only a read that has failed, to report its error. | The same |
 | A replica's main server stayed at 256 connections while its extra servers were full and refused clients. That halved the capacity of `--servers 2`. | The soft limit applies only while another process has room. | `test_soft_limit_ends_when_the_other_servers_are_full` |
-| Two overlapping calls of `pause_garbage_collection` could leave the collector disabled: the second saw it disabled, the first enabled it, and the second then disabled it. | Only the call that saw it enabled disables it. | None; the window is two adjacent calls |
+| Two overlapping calls of `pause_garbage_collection` could leave the collector disabled: the second saw it disabled, the first enabled it, and the second then disabled it. | Only the call that saw it enabled disables it. | `test_overlapping_pauses_leave_garbage_collection_enabled` |
 
 ## Reloads on real processes
 

@@ -1,5 +1,9 @@
 import subprocess
 import sys
+from contextlib import ExitStack
+from types import SimpleNamespace
+
+import pytest
 
 from splitcast.system import tuning
 
@@ -21,3 +25,27 @@ def test_switch_interval_is_short_until_the_last_job_ends(monkeypatch):
         pass
     short_s, long_s = tuning.SHORT_SWITCH_INTERVAL_S, tuning.LONG_SWITCH_INTERVAL_S
     assert intervals == [long_s, short_s, short_s, short_s, long_s]
+
+
+@pytest.mark.parametrize("ends_after_check", [False, True])
+def test_overlapping_pauses_leave_garbage_collection_enabled(monkeypatch, ends_after_check):
+    """With `ends_after_check`, the first pause ends just after the second has called isenabled."""
+    states, first_pause = [True], ExitStack()
+
+    def check_enabled():
+        is_enabled = states[-1]
+        if ends_after_check:
+            first_pause.close()
+        return is_enabled
+
+    collector = SimpleNamespace(
+        isenabled=check_enabled,
+        enable=lambda: states.append(True),
+        disable=lambda: states.append(False),
+    )
+    monkeypatch.setattr(tuning, "gc", collector)
+    first_pause.enter_context(tuning.pause_garbage_collection())
+    assert not states[-1]
+    with tuning.pause_garbage_collection():
+        first_pause.close()
+    assert states[-1]

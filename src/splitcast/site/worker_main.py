@@ -25,6 +25,7 @@ from splitcast.system.priority import (
     prioritize_step_thread,
 )
 from splitcast.system.threads import start_thread
+from splitcast.system.tuning import set_full_collection_threshold
 from splitcast.worker.worker import Worker
 
 MAX_CONCURRENT_CALLS = 32  # above what the server's queues admit, since one call can await another
@@ -99,7 +100,7 @@ def _run_worker(channel: Channel, arguments: WorkerArguments) -> None:
 
     signal.signal(signal.SIGTERM, stop_worker)
     gc.freeze()
-    gc.set_threshold(*gc.get_threshold()[:2], FULL_COLLECTION_PERIOD)
+    set_full_collection_threshold(FULL_COLLECTION_PERIOD)
     channel.add_target(worker)
     channel.send_notification(ServerInterface.report_start)
     start_worker_thread = partial(start_thread, handle_failure)
