@@ -24,7 +24,7 @@ of its members. A row sends a pool only if as many detectors with that label are
 - **A restore keeps the backup's pools,** since every later state extended them. The exception is the unsent end of the newest span: a site that was started from another backup may have recorded other pools there.
 - **A time without readings** gets the previous hour's pools, or else pools of the detectors with a profile. Without that, a site whose feed is down sent no expectations.
 - **A renamed detector** has no entries under its new id. While the ledger has a detector that is in no chunk, a new one is blocked up to that one's last entry.
-- **A clock that is a year ahead** at a lost site's start would withhold everything for a year. The region clock and the neighbors' clocks bound the limit. It was first suspended instead, which [leaked](bugs/bug-pv3-slow-clock-gives-second-pool.md).
+- **A clock that is a year ahead** at a lost site's start withholds everything for a year, which the site reports. Suspending the limit [leaked](bugs/bug-pv3-slow-clock-gives-second-pool.md), and [so did](bugs/bug-pv6-slow-clock-shortens-withheld-past.md) bounding it by the neighbors' clocks.
 
 ## Checks
 `tests/engine/test_pool_invariant.py` drives the engine through late readings, failures, backfills, corrections, failed commits, restarts, restores, losses, upgrades and changes of the

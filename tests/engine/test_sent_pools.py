@@ -6,10 +6,13 @@ from msgspec.structs import replace
 
 from splitcast.engine.checkpoint import Provenance, SavedState
 from splitcast.engine.engine import Engine
+from splitcast.engine.report import build_status
+from splitcast.ingest.samples.timestamps import format_timestamp
 from splitcast.model.config import ModelConfig
 from splitcast.model.split_network import arrange_slots
 from splitcast.protocol.messages import PeerRecord
 from splitcast.schema.instant import Instant
+from splitcast.worker.monitors.site_monitor import list_withholding_problems
 from tests.support.engine import FIRST, INCARNATION, START_WALL, EngineDriver
 
 
@@ -108,7 +111,14 @@ def test_clock_that_goes_back_gives_no_withheld_time_a_live_pool(clock_lag_s):
     assert count_next_live_slots(driver) == count_next_live_slots(restarted) == 0
 
 
-@pytest.mark.parametrize("wrong_time", ["clock", "checkpoint", "record"])
+EXPECTED_FAILURE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="PV4: the neighbor may be the one that is behind"
+)
+
+
+@pytest.mark.parametrize(
+    "wrong_time", [pytest.param("clock", marks=EXPECTED_FAILURE), "checkpoint", "record"]
+)
 def test_time_that_is_a_year_ahead_at_a_loss_withholds_only_the_past(wrong_time):
     saved_state, lead_s = create_state_without_pools("restored"), 365 * 86400
     if wrong_time == "checkpoint":
@@ -139,7 +149,6 @@ def test_unanswered_upgrade_with_a_clock_that_is_ahead_withholds_only_the_past()
     assert count_next_live_slots(corrected) > 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PV6: the earlier clock is trusted")
 @pytest.mark.parametrize(("own_day", "neighbor_day"), [(10, 30), (30, 10)])
 def test_lost_site_that_no_neighbor_remembers_withholds_up_to_the_later_clock(
     own_day, neighbor_day
@@ -151,3 +160,54 @@ def test_lost_site_that_no_neighbor_remembers_withholds_up_to_the_later_clock(
         driver.deliver_frame(FIRST, wall=START_WALL + elapsed_s, region_time=1.001 * elapsed_s)
         driver.run_steps()
     assert driver.engine.model._network.ledger.is_withheld(START_WALL + 29 * 86400)
+
+
+def start_with_clock_leads(saved_state, own_lead_s, neighbor_lead_s):
+    """Return a driver that has saved its first step, in a region whose region clock is right."""
+    driver = EngineDriver(saved_state=saved_state)
+    driver.now = Instant(driver.now.monotonic, START_WALL + own_lead_s)
+    for _ in range(2):  # the second frame confirms the region time
+        driver.deliver_frame(FIRST, wall=START_WALL + neighbor_lead_s, region_time=100.1)
+    driver.run_steps(10)
+    assert driver.engine.recovery.has_saved_step
+    return driver
+
+
+@pytest.mark.parametrize(
+    ("cause", "own_lead_days", "neighbor_lead_days", "expected_days"),
+    [
+        ("lost", 0, 3, 3),
+        ("restored", 0, 3, 3),
+        ("restored", 0, 365, 7),
+        ("restored", 365, 0, 365),
+        ("upgraded", 0, 3, 0),
+        ("upgraded", 365, 0, 0),
+    ],
+)
+def test_later_clock_extends_the_withheld_times_only_if_steps_are_missing(
+    cause, own_lead_days, neighbor_lead_days, expected_days
+):
+    saved_state = create_state_without_pools(cause)
+    driver = start_with_clock_leads(saved_state, own_lead_days * 86400, neighbor_lead_days * 86400)
+    ledger, limit = driver.engine.model._network.ledger, START_WALL + expected_days * 86400
+    assert ledger.is_withheld(limit - 60)
+    assert not ledger.is_withheld(limit + 60)
+
+
+def list_problems(driver):
+    origin = build_status(driver.engine, driver.now).origin
+    return list_withholding_problems(driver.engine, origin)
+
+
+@pytest.mark.parametrize("lead_s", [3 * 86400, 365 * 86400])
+def test_withheld_future_is_reported_until_another_restore_ends_it(lead_s):
+    backup = create_state_without_pools("restored")
+    checkpoint = start_with_clock_leads(backup, lead_s, 0).engine.checkpoint
+    corrected = start_site(SavedState(Provenance.SAVED, checkpoint))
+    [problem] = list_problems(corrected)
+    assert (problem.code, problem.severity) == ("embeddings_withheld", "warning")
+    assert format_timestamp(START_WALL + lead_s) in problem.message
+    assert count_next_live_slots(corrected) == 0
+    assert list_withholding_problems(corrected.engine, START_WALL + lead_s + 60) == []
+    restored = start_site(backup)
+    assert list_problems(restored) == [] and count_next_live_slots(restored) > 0

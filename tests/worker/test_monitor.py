@@ -231,3 +231,14 @@ def test_long_step_period_is_not_slow_training(update_count, expected):
 def test_reading_store_near_its_maximum_size_is_reported(store, tmp_path, size_gib, expected):
     os.truncate(tmp_path / "readings" / "data.mdb", size_gib << 30)  # a sparse file
     assert [problem.code for problem in list_capacity_problems(tmp_path)] == expected
+
+
+@pytest.mark.parametrize(("interval_count", "is_reported"), [(1, False), (2, True)])
+def test_withheld_future_is_a_problem_beyond_one_interval(tmp_path, interval_count, is_reported):
+    with ExitStack() as stack:
+        runtime = open_runtime(stack, create_configurations(tmp_path)[0])
+        engine, status = runtime.engine, runtime.get_status()
+        limit = status.origin + interval_count * engine.parameters.interval_s
+        engine.model.withhold_unrecorded_pools(limit)
+        SiteMonitor(runtime, runtime._checkpoints, runtime._readings).extend_status(status)
+    assert ("embeddings_withheld" in {item.code for item in status.problem_details}) == is_reported

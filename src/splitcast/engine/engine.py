@@ -400,8 +400,9 @@ class Engine:
     def _withhold_unrecorded_pools(self, now: Instant) -> None:
         """Steps that the disk lacks, and those of releases before 0.7.0, sent unknown pools."""
         has_ledger = POOL_STATE_NAME in self.checkpoint.model_state
-        if self._was_lost_or_restored or self.recovery.lost_span or not has_ledger:
-            wall = self.recovery.estimate_last_sending_time(now)
+        has_missing_steps = self._was_lost_or_restored or self.recovery.lost_span is not None
+        if has_missing_steps or not has_ledger:
+            wall = self.recovery.estimate_last_sending_time(now, has_missing_steps)
             self.model.withhold_unrecorded_pools(self.publisher.get_origin(wall))
 
     def _resume_saved_step(self, now: Instant) -> None:

@@ -129,17 +129,26 @@ class Recovery:
     def get_nominal_time(self, now: Instant) -> float:
         return extrapolate_region_time(0.0, self._select_wall_time(now) - self._created_at)
 
-    def estimate_last_sending_time(self, now: Instant) -> float:
+    def estimate_last_sending_time(self, now: Instant, has_missing_steps: bool) -> float:
         """Return a wall time after which no earlier run sent a step. Call it after `try_complete`.
 
         The local clock may be behind, or may have been ahead. The region clock never goes backward,
         so a time that is far ahead of it, and of all neighbors, has not been reached.
+
+        With `has_missing_steps`, the region clock and the records may predate those steps, so the
+        latest wall clock counts too. A neighbor's counts up to MAX_REGION_LAG_S ahead of the region
+        clock, so that its error cannot withhold the embeddings for longer.
         """
         own_time = max(now.wall, self._saved_wall_time, self.last_seen_time)
         elapsed_s = self._clock.get_time(now.monotonic) / (1 + DRIFT_MARGIN)
-        walls = (now.wall + item.wall_clock_skew_s for item in self._neighbors if item.frame)
-        present_time = max([self._created_at + elapsed_s, *walls])
-        return own_time if own_time <= present_time + MAX_REGION_LAG_S else present_time
+        region_wall = self._created_at + elapsed_s
+        walls = [now.wall + item.wall_clock_skew_s for item in self._neighbors if item.frame]
+        present_time = max([region_wall, *walls])
+        estimate = own_time if own_time <= present_time + MAX_REGION_LAG_S else present_time
+        if not has_missing_steps:
+            return estimate
+        neighbor_wall = min(max(walls, default=0.0), region_wall + MAX_REGION_LAG_S)
+        return max(estimate, now.wall, neighbor_wall)
 
     def describe_wait(self) -> tuple[str, str]:
         """Return why the site does not serve yet, and the remedy."""

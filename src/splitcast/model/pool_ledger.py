@@ -121,7 +121,7 @@ class PoolLedger:
         stop = self._former.get_last_change()
         default = np.array([[0, stop], [BLOCKED_LABEL, 0]]) if stop else _NO_ENTRIES
         self._timelines = [_build_timeline(hashes, columns, default) for hashes in self._hashes]
-        self._withheld_until = int(state[POOL_STATE_NAME].max()) if POOL_STATE_NAME in state else 0
+        self._withheld_until = get_last_withheld_origin(state)
         self._replace_state()
 
     def withhold_unrecorded(self, last_origin: int) -> None:
@@ -185,6 +185,10 @@ class PoolLedger:
         if len(self._former.hashes):
             state[f"{POOL_STATE_NAME}.former"] = self._former.state
         self.state = state | {POOL_STATE_NAME: freeze_array(np.array([self._withheld_until]))}
+
+
+def get_last_withheld_origin(state: Mapping[str, Integers]) -> int:
+    return int(state[POOL_STATE_NAME].max()) if POOL_STATE_NAME in state else 0
 
 
 def hash_name(name: str) -> int:

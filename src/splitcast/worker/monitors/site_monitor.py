@@ -8,8 +8,11 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
+from splitcast.engine.engine import Engine
 from splitcast.engine.recovery import LostSpan
 from splitcast.errors import StorageError
+from splitcast.ingest.samples.timestamps import format_timestamp
+from splitcast.model.pool_ledger import get_last_withheld_origin
 from splitcast.schema.problems import Problem
 from splitcast.schema.status import SiteStatus
 from splitcast.settings.subscription import get_subscription
@@ -116,6 +119,7 @@ class SiteMonitor:
         recovery = self._runtime.engine.recovery
         loss_problems = self._losses.list_problems(recovery.has_listened, recovery.last_seen_time)
         status.add_problems([*training_problems, *self._space_problems, *loss_problems])
+        status.add_problems(list_withholding_problems(self._runtime.engine, status.origin))
 
     def _list_first_connection_errors(self) -> dict[str, str | None]:
         """A neighbor's record, which the checkpoint keeps, has an incarnation once it has sent."""
@@ -163,6 +167,22 @@ class SiteMonitor:
         elif not is_overloaded or rate + shed_count / duration_s < MIN_UPDATE_SHARE * expected_rate:
             remedy = "give the site more CPU time; it is overloaded or was paused"
             yield Problem("training_slow", "warning", effect, remedy)
+
+
+def list_withholding_problems(engine: Engine, origin: int) -> list[Problem]:
+    """A start with right clocks withholds `origin`, or the next one if they differ slightly."""
+    limit, parameters = get_last_withheld_origin(engine.model.get_pool_state()), engine.parameters
+    if parameters.replay or not engine.neighbors or limit <= origin + parameters.interval_s:
+        return []
+    message = (
+        f"this site sends zeros as its embeddings until {format_timestamp(limit)}: its clock is "
+        "behind, or a clock was ahead at its start after a restore, a lost state or an upgrade"
+    )
+    remedy = (
+        "correct the clocks of this host and of its neighbors; if the problem remains, wait, or "
+        "stop the site and restore a backup from before that start (not possible with replicas)"
+    )
+    return [Problem("embeddings_withheld", "warning", message, remedy)]
 
 
 def list_space_problems(directory: Path) -> list[Problem]:
