@@ -4,7 +4,7 @@ import os
 import time
 from contextlib import suppress
 
-__version__ = "0.7.0.dev0"
+__version__ = "0.7.0"
 
 # Every other module is read later. It is CLOCK_REALTIME_COARSE, which also stamps the files.
 IMPORT_TIME_NS = time.clock_gettime_ns(5)
