@@ -1,6 +1,5 @@
 import json
 import os
-import pkgutil
 import pty
 import shlex
 import shutil
@@ -11,12 +10,10 @@ from contextlib import closing
 
 import numpy as np
 import pytest
-from click.testing import CliRunner
 from msgspec import msgpack
 
 from splitcast.admin.document_editing import ReadingWriter
 from splitcast.cli.changes import ReadingEditor
-from splitcast.cli.main import SITE_COMMANDS
 from splitcast.cluster.history import generate_site_history
 from splitcast.errors import InputError
 from splitcast.ingest.samples.timestamps import format_timestamp
@@ -45,7 +42,11 @@ def sites(tmp_path_factory):
 
 @pytest.fixture
 def site(sites, tmp_path):
-    """A site that has imported 180 minutes of two detectors from history.csv."""
+    return create_site_with_history(sites, tmp_path)
+
+
+def create_site_with_history(sites, tmp_path):
+    """Return a site that has imported 180 minutes of two detectors from history.csv."""
     rows = [
         f"{format_timestamp(START + 60 * minute)[:-1]},{detector_id},{minute}\n"
         for minute in range(180)
@@ -59,8 +60,7 @@ def site(sites, tmp_path):
 
 def invoke_command(name, *arguments):
     """Run `splitcast site NAME` in this process, without a terminal. Return all of its output."""
-    command = pkgutil.resolve_name(f"splitcast.cli.{SITE_COMMANDS[name]}")
-    result = CliRunner().invoke(command, list(map(str, arguments)), catch_exceptions=False)
+    result = invoke_site_command(name, *arguments)
     assert result.exit_code == 0, result.output
     return result.output
 

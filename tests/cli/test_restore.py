@@ -8,12 +8,12 @@ import pytest
 
 from splitcast.admin.document_editing import ReadingWriter
 from splitcast.errors import InputError
-from splitcast.ingest.samples.timestamps import format_timestamp
 from splitcast.settings.site_configuration import load_site_configuration
 from splitcast.storage.readings.changes import plan_post
 from splitcast.storage.readings.operations import decode_operation, encode_operation
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.worker.history_loader import create_history_loader
+from tests.cli.test_changes import create_site_with_history, export_readings, invoke_command
 from tests.support.cluster import run_command
 from tests.support.readings import START, create_block, create_sites, get_cells
 from tests.support.restore import invoke_site_command, list_remedies, run_remedies
@@ -26,26 +26,7 @@ def sites(tmp_path_factory):
 
 @pytest.fixture
 def site(sites, tmp_path):
-    """A site that has imported 180 minutes of two detectors from history.csv."""
-    rows = [
-        f"{format_timestamp(START + 60 * minute)[:-1]},{detector_id},{minute}\n"
-        for minute in range(180)
-        for detector_id in "ab"
-    ]
-    (tmp_path / "history.csv").write_text("".join(["timestamp,detector_id,flow\n", *rows]))
-    site = shutil.copytree(sites / "north", tmp_path / "north")
-    invoke_command("import", site, tmp_path / "history.csv")
-    return site
-
-
-def invoke_command(*arguments):
-    result = invoke_site_command(*arguments)
-    assert result.exit_code == 0, result.output
-    return result.output
-
-
-def export_readings(site):
-    return invoke_command("export", site)
+    return create_site_with_history(sites, tmp_path)
 
 
 @pytest.mark.parametrize("options", [[], ["--readings-only"]])
