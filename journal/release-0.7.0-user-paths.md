@@ -18,12 +18,12 @@ The replica that is upgraded too early on purpose was silent for 14.6 s. At 200 
 
 ## A newcomer's path
 
-A clone without `../shared` ran `make demo` ([demo](demo.md#the-features-of-070)). A wheel and a git URL were installed into new virtual environments, and each ran the commands of
+A clone without any data set ran `make demo` ([demo](demo.md#the-features-of-070)). A wheel and a git URL were installed into new virtual environments, and each ran the commands of
 docs/operations.md and docs/cli.md for two sites: `region init`, `serve` and `invite`; `site enroll`, `import`, `run` and `approve`; a post and a forecast; `backup`, `doctor`, `gain` and
 `audit`; `region create`, `cluster up` and `feed`. The wheel has exactly the tracked files of `src/`. The commands for systemd were not run.
 
 - `evaluate --variants joint,local,trees` needs the extra `trees`, and its error says so. With it, 16 detectors and 5 days took 320 s beside other jobs.
-- On that input, one sine wave plus independent noise at every detector, `joint` was **9.6% worse** than `local`. Neighbors have nothing to add there, but the loss was not investigated.
+- On that input, one sine wave plus independent noise at every detector, `joint` was **9.6% worse** than `local`. Neighbors have nothing to add there, and [the cause](accuracy-of-0.7.0.md#a-sine-wave-on-which-joining-lost-10) is probably a first Saturday.
 - pip 23.2 refuses `splitcast[trees] @ git+file:///PATH`, and takes `git+file://localhost/PATH`.
 - One `region create --sites 2` took 49 s instead of 3 s, and a forecast just before it was still `local_only` after 15 s. The disk was under pressure from other jobs.
 
