@@ -15,7 +15,7 @@ from splitcast.storage.readings.store import ReadingStore
 from splitcast.worker.history_loader import create_history_loader
 from tests.cli.test_changes import create_site_with_history, export_readings, invoke_command
 from tests.support.cluster import run_command
-from tests.support.readings import START, create_block, create_sites, get_cells
+from tests.support.readings import create_block, create_sites, get_cells
 from tests.support.restore import invoke_site_command, list_remedies, run_remedies
 
 
