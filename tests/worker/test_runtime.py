@@ -20,6 +20,7 @@ from splitcast.settings.site_configuration import load_site_configuration
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.storage.steps.checkpoints import CheckpointStore
 from splitcast.system.clocks import read_monotonic
+from splitcast.system.foreground import has_urgent_threads
 from splitcast.transport.network import PeerNetwork
 from splitcast.worker.history_loader import HistoryLoader
 from splitcast.worker.monitors.neighbor_problems import list_neighbor_problems
@@ -251,6 +252,20 @@ def test_first_forecast_of_a_new_history_has_a_closure_that_was_declared_during_
         )
         runtime.reconfigure(changed)
         assert list(runtime.get_forecast().detector_flags["closed"]) == [detector_id]
+
+
+def test_new_history_takes_no_turn_while_it_waits_for_a_pass_of_the_loader(tmp_path):
+    previous = create_configurations(tmp_path)[0]
+    parameters = replace(previous.manifest.parameters, holidays=("2024-01-01",))
+    changed = dataclasses.replace(
+        previous, manifest=replace(previous.manifest, parameters=parameters)
+    )
+    with ExitStack() as stack:
+        runtime, urgent_states = open_runtime(stack, previous), []
+        lock = runtime.loader._locks.changes = MagicMock()
+        lock.__enter__.side_effect = lambda: urgent_states.append(has_urgent_threads())
+        runtime.prepare_history(changed).result()
+    assert set(urgent_states) == {False}
 
 
 @pytest.mark.parametrize("is_own_change", [True, False])

@@ -36,7 +36,7 @@ from splitcast.storage.readings.chunks import CHUNK_INTERVALS, merge_blocks, sel
 from splitcast.storage.readings.operations import Operation
 from splitcast.storage.readings.records import ChunkDigests
 from splitcast.storage.readings.store import ReadingStore
-from splitcast.system.foreground import take_turns
+from splitcast.system.foreground import take_turn, take_turns
 from splitcast.worker.history_block_state import BlockState, count_values, have_common_time, is_near
 from splitcast.worker.history_builder import build_blocks, derive_block, run_builder_processes
 from splitcast.worker.history_file import HistoryFile, VerifiedFile, delete_other_files
@@ -646,14 +646,15 @@ def create_history_loader(
     """Return a loader whose new blocks are not loaded yet, or `previous` if it has none."""
     manifest = configuration.manifest
     detector_ids = manifest.sites[configuration.site_id].detectors
-    history = SiteHistory(
-        manifest.parameters,
-        detector_ids,
-        manifest.links,
-        configuration.history_aliases,
-        partition_blocks(detector_ids, manifest.links),
-        previous.history.blocks if previous else (),
-    )
+    with take_turn():  # not the loader, which waits for a lock: a turn delays new forecasts
+        history = SiteHistory(
+            manifest.parameters,
+            detector_ids,
+            manifest.links,
+            configuration.history_aliases,
+            partition_blocks(detector_ids, manifest.links),
+            previous.history.blocks if previous else (),
+        )
     if previous:
         old = previous.history
         if (history.blocks, history.detector_ids) == (old.blocks, old.detector_ids):

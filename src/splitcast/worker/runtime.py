@@ -241,8 +241,7 @@ class SiteRuntime:
 
     def _load_history(self, configuration: SiteConfiguration) -> HistoryLoader:
         """Only the blocks whose detectors or links have changed are screened again."""
-        with take_turn():
-            loader = create_history_loader(configuration, self._readings, self.loader)
+        loader = create_history_loader(configuration, self._readings, self.loader)
         if loader is not self.loader:
             loader.load_new_blocks(self.loader)
         loader.history.set_links(configuration.manifest.links)
