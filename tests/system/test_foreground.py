@@ -1,5 +1,8 @@
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+
+import pytest
 
 from splitcast.system import foreground
 
@@ -20,3 +23,14 @@ def test_urgent_thread_pauses_between_its_items_while_another_is_in_the_foregrou
         may_poll.set()
     assert state == (True, False, [])
     assert (foreground.has_urgent_threads(), done) == (False, [*range(5)])
+
+
+def test_thread_without_a_turn_pauses_for_one_that_has_a_turn(monkeypatch):
+    pauses = []
+    clock = SimpleNamespace(monotonic=lambda: sum(pauses), sleep=pauses.append)
+    monkeypatch.setattr(foreground, "time", clock)
+    with foreground.take_turn(), ThreadPoolExecutor(1) as executor:
+        executor.submit(list, foreground.take_turns(range(5))).result()
+        assert not pauses
+        executor.submit(foreground.yield_to_foreground).result()
+        assert sum(pauses) == pytest.approx(foreground.MAX_PAUSE_S, abs=0.01)

@@ -4,6 +4,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from types import SimpleNamespace
 
+import pytest
+
 from splitcast.history.history import History
 from splitcast.history.site_history import SiteHistory
 from splitcast.storage.readings.store import ReadingStore
@@ -67,6 +69,25 @@ def test_old_correction_pauses_for_a_step_and_a_recent_post_does_not(tmp_path, m
             assert measure_pause_s(site.row_count, run_on_other_thread) == 0
             assert measure_pause_s(10, run_on_other_thread) >= foreground.MAX_PAUSE_S
             assert measure_pause_s(11, lambda function: function()) == 0
+        site.check_history()
+
+
+@pytest.mark.parametrize("method_name", ["read_new_versions", "_find_removed_readings"])
+def test_comparison_of_chunks_with_many_blocks_pauses_for_a_step(
+    tmp_path, monkeypatch, method_name
+):
+    with closing(ReadingStore(tmp_path, INTERVAL_S)) as store, ThreadPoolExecutor(1) as executor:
+        site, pauses = Site(store, is_started=False), []
+        site.loader = site.start_loader([(key,) for key in DETECTOR_IDS])
+        if method_name == "read_new_versions":
+            site.post_readings([9], "a")
+            monkeypatch.setattr(store, "get_write", lambda _: None)  # as for an import
+        clock = SimpleNamespace(monotonic=lambda: sum(pauses), sleep=pauses.append)
+        monkeypatch.setattr(foreground, "time", clock)
+        with foreground.run_in_foreground():
+            executor.submit(getattr(site.loader, method_name)).result()
+        assert sum(pauses) >= foreground.MAX_PAUSE_S
+        site.follow_store()
         site.check_history()
 
 

@@ -7,12 +7,12 @@ The step then takes several times as long. Thread priorities have no effect on t
 import threading
 import time
 from collections.abc import Collection, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from typing import TypeVar
 
 POLL_PERIOD_S = 0.005
 MAX_PAUSE_S = 0.5  # so that the computation also ends if the foreground is never idle
-MAX_PAUSED_SHARE = 0.6  # of the time in `take_turns`, for the same reason
+MAX_PAUSED_SHARE = 0.6  # of the time in `pause_between_items`, for the same reason
 MIN_TURN_COUNT = 5  # of blocks; the work on fewer is short
 SHORT_WAIT_S = 0.03  # a usual commit, after which the step goes on
 
@@ -61,17 +61,20 @@ def take_turns(items: Collection[_Item]) -> Iterator[_Item]:
 
     Two threads that make small NumPy calls together need twice the CPU time, and gain nothing.
     """
-    if len(items) < MIN_TURN_COUNT:
-        yield from items
-        return
+    with take_turn() if len(items) >= MIN_TURN_COUNT else nullcontext():
+        yield from pause_between_items(items)
+
+
+def pause_between_items(items: Collection[_Item]) -> Iterator[_Item]:
+    """Like `take_turns`, but the foreground leaves no gaps for it, and any turn goes first."""
     start_time, paused_s = time.monotonic(), 0.0
-    with take_turn():
-        for item in items:
-            now = time.monotonic()
-            if paused_s < MAX_PAUSE_S + MAX_PAUSED_SHARE * (now - start_time):
-                yield_to_foreground()
-                paused_s += time.monotonic() - now
-            yield item
+    for item in items:
+        now = time.monotonic()
+        max_paused_s = MAX_PAUSE_S + MAX_PAUSED_SHARE * (now - start_time)
+        if len(items) >= MIN_TURN_COUNT and paused_s < max_paused_s:
+            yield_to_foreground()
+            paused_s += time.monotonic() - now
+        yield item
 
 
 @contextmanager
@@ -86,10 +89,14 @@ def take_turn() -> Iterator[None]:
 
 
 def yield_to_foreground() -> None:
-    """Wait until no thread is in the foreground. A thread that is in it does not wait."""
+    """Wait until no thread is in the foreground. A thread that is in it does not wait.
+
+    A thread without a turn also waits for those that have one.
+    """
     deadline = time.monotonic() + MAX_PAUSE_S
     while threading.get_ident() not in _thread_ids and (now := time.monotonic()) < deadline:
-        if all(_wait_starts.get(item, now) < now - SHORT_WAIT_S for item in [*_thread_ids]):
+        is_idle = all(_wait_starts.get(item, now) < now - SHORT_WAIT_S for item in [*_thread_ids])
+        if is_idle and (not _urgent_ids or threading.get_ident() in _urgent_ids):
             break
         _paused_ids.add(threading.get_ident())
         time.sleep(POLL_PERIOD_S)

@@ -36,7 +36,7 @@ from splitcast.storage.readings.chunks import CHUNK_INTERVALS, merge_blocks, sel
 from splitcast.storage.readings.operations import Operation
 from splitcast.storage.readings.records import ChunkDigests
 from splitcast.storage.readings.store import ReadingStore
-from splitcast.system.foreground import take_turn, take_turns
+from splitcast.system.foreground import pause_between_items, take_turn, take_turns
 from splitcast.worker.history_block_state import BlockState, count_values, have_common_time, is_near
 from splitcast.worker.history_builder import build_blocks, derive_block, run_builder_processes
 from splitcast.worker.history_file import HistoryFile, VerifiedFile, delete_other_files
@@ -379,7 +379,7 @@ class HistoryLoader:
             start = max(self._loaded_end, times.start)
             indexes.update(list_chunk_indexes(self._store, range(start, newest + 1)))
         for _, span_parts in read_spans(self._store, blocks, indexes, times) if indexes else ():
-            yield from zip(blocks, span_parts, strict=True)
+            yield from pause_between_items([*zip(blocks, span_parts, strict=True)])
 
     def _apply_changes(self, parts: Iterable[tuple[History, ReadingBlock]]) -> None:
         """Add the readings within a day of a block's newest one. The others become pending."""

@@ -13,6 +13,7 @@ from splitcast.schema.time_grid import DAY_S, HOUR_S
 from splitcast.storage.readings.chunks import CHUNK_INTERVALS, select_times
 from splitcast.storage.readings.records import ChunkDigests
 from splitcast.storage.readings.store import MAX_CHUNKS_PER_TRANSACTION, ReadingStore
+from splitcast.system.foreground import pause_between_items
 
 # A later reading was stored under a wrong clock. It would move the window past the live feed.
 MAX_READING_LEAD_S = 900
@@ -112,7 +113,7 @@ def compare_chunks(
     histories, union = list(indexes), set[int]().union(*indexes.values())
     for span, parts in read_spans(store, histories, union, times):
         span_indexes = range(span.start // span_s, (span.stop - 1) // span_s + 1)
-        for history, part in zip(histories, parts, strict=True):
+        for history, part in pause_between_items([*zip(histories, parts, strict=True)]):
             if not indexes[history].isdisjoint(span_indexes):
                 changes, has_extra = history.compare_readings(part, span)
                 if has_extra:
