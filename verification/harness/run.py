@@ -29,7 +29,7 @@ from verification.harness.network import Network, list_site_addresses
 from verification.harness.processes import KEY_LOG_FILE, SiteProcesses
 from verification.harness.scenarios import ALL_SCENARIOS
 from verification.harness.supervisor import SupervisedProcesses
-from verification.harness.volume import Volume
+from verification.harness.volume import FREE_BYTES, Volume
 from verification.load_generator.runner import RunningLoad, Workload, generate_load
 from verification.observer import observe_region
 from verification.record import Fault, read_events, write_region
@@ -39,6 +39,7 @@ from verification.values.samples import PROBE_AGE_S, record_values
 
 SERVING_TIMEOUT_S = 120.0
 GENERATOR_COUNT = 2
+FREE_BYTES_PER_DETECTOR = 400_000  # with --detectors-per-site, for a replica's copies of the stores
 PROBE_RATE = 200  # limits the status polls, and the probe writes, per second and region
 
 
@@ -104,8 +105,10 @@ def deploy_region(
         if options.has_namespaces:
             network = Network(region.sites)
             stack.enter_context(run_service(capture.__name__, record, record / KEY_LOG_FILE))
+            free_bytes = FREE_BYTES + FREE_BYTES_PER_DETECTOR * (options.detector_count or 0)
             for site in disk_sites:
-                volumes[site.name] = stack.enter_context(Volume(Path(site.directory, "state")))
+                volume = Volume(Path(site.directory, "state"), free_bytes)
+                volumes[site.name] = stack.enter_context(volume)
         processes = stack.enter_context(
             SupervisedProcesses(options.directory / "region", cpus)
             if options.is_supervised
