@@ -159,6 +159,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [Review of the daily levels and the fine-tuned weights](bugs/daily-levels-review.md)
 - [Review of group commit, and of the failover and privacy fixes](bugs/store-review.md)
 - [Review of deferred reloads, a replica's connections and the demo](bugs/reload-review.md)
+- [Review of a large site's steps, and of its change of detectors](bugs/large-steps-review.md)
 - [What the reviews left open](bugs/open-items-review.md)
 - [Deriving detectors and links](derived-topology.md)
 - [Learning that a manifest is outdated](manifest-revisions.md)
