@@ -1,6 +1,6 @@
 # Review of a large site's steps, and of its change of detectors
 
-Read: 84fa7ced, 511e3f13, d22a59a9, f49f86f0, dd20a8c7, ea060856, 63041cc4, 21d35082 and 22ccb38c. No test was loosened by them.
+Read: 84fa7ced, 511e3f13, d22a59a9, f49f86f0, dd20a8c7, ea060856, 63041cc4, 21d35082, 22ccb38c, 287ba47a and 162964d5. The first five loosened no test; of the others, mainly the source was read.
 
 ## Fixed
 
@@ -30,7 +30,7 @@ All runs but the last two rows had two sites of 1,100 detectors, on a machine wi
 | `broken_builds`: the six of forged tags, expiry, staleness and renewals other than across layouts | All are caught. |
 
 That change of detectors took 4.8 s without replicas, and **14.6 s with three,** on 4 cores that all four sites shared with clients that polled every format without a pause.
-It was run once, so it says nothing about the limit of 10 s on idle cores.
+A second run, at 162964d5 on 8 cores, took 2.8 and 4.4 s. It had no wrong value either, and a killed site's pools, with 8 patches in its log, were restored identically.
 
 Two runs failed in the harness itself. `change-layout` needs more than two sites. A follower's volume had room only for a small site's snapshot, and now grows with the detectors.
 
