@@ -102,8 +102,8 @@ So a new site writes at this rate for its first hours. Those sums compress by on
 | During a new detector: updates, %; seconds until its forecast | 58; 174 | 38; 125 |
 | Cores; batches a minute | 1.09; 7.5 | 1.17; 15 |
 
-The first run's failures began when its idle neighbors also missed steps for 1.6 to 2.5 s, which points to the shared disk. Those during the link came in both runs, and **are not explained.** The former table had 0.4 s and 98% there,
-so a regression is possible; no run of the former code was made on this machine. In a sample of that period, one thread held the loader's `changes` lock in `read_new_versions` to compare readings, and two others were waiting in that method.
+The first run's failures began when its idle neighbors also missed steps for 1.6 to 2.5 s, which points to the shared disk. Those during the link came in both runs, and are [LS1](bugs/bug-ls1-import-at-a-large-site.md). The former table had 0.4 s and 98% there.
+In a sample of that period, one thread held the loader's `changes` lock in `read_new_versions` to compare readings, and two others were waiting in that method.
 The pending import and the builders of the changed blocks were running too. A post that misses the direct path waits for that lock.
 
 The site of 200 detectors shared its cores and disk with a backup for its first minute.

@@ -268,6 +268,21 @@ def test_new_history_takes_no_turn_while_it_waits_for_a_pass_of_the_loader(tmp_p
     assert set(urgent_states) == {False}
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="LS1: it needs the `changes` lock")
+def test_new_detector_does_not_wait_for_the_comparison_of_an_import(tmp_path):
+    previous = create_configurations(tmp_path)[0]
+    site_id, sites = previous.site_id, previous.manifest.sites
+    site = replace(sites[site_id], detectors=(*sites[site_id].detectors, "new"))
+    changed = dataclasses.replace(
+        previous, manifest=replace(previous.manifest, sites=sites | {site_id: site})
+    )
+    with ExitStack() as stack:
+        runtime = open_runtime(stack, previous)
+        with runtime.loader._locks.changes:  # as `read_new_versions` holds it
+            stack.callback((future := runtime.prepare_history(changed)).result)
+            future.result(timeout=1)
+
+
 @pytest.mark.parametrize("is_own_change", [True, False])
 def test_only_a_change_of_its_own_detectors_makes_a_runtime_outdated(tmp_path, is_own_change):
     previous, neighbor = create_configurations(tmp_path)[:2]
