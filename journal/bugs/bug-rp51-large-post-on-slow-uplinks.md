@@ -21,3 +21,8 @@ between replicas that are 120 ms apart, and snapshots would be as slow. A proces
 `net.ipv4.tcp_congestion_control=bbr`.
 
 Test: `tests/replication/test_simulator.py::test_large_post_on_slow_uplinks_causes_no_election`, which models that queue, and is expected to fail.
+
+**Clients can fill the link too.** On [several machines](../several-machines.md), a replicated hub of 5,000 detectors on 0d8ca80d twice lost power at all replicas, while the region answered 100,000 requests/s.
+All clients went to the first replica that served, which was the trainer. Its link was saturated at 35 MB/s, and bare TCP had a median round trip of 300 to 600 ms and a longest of 1.8 s.
+The lease ended 8 to 12 s after each election, and the same replica was elected again. The hub was not joint in the 55 s that were observed. No answer was wrong, and no reading was lost.
+Two replicas' links could carry that load. No test has this trigger, and neither workaround was tried.
