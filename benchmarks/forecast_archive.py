@@ -114,6 +114,7 @@ def measure_requests(configuration: SiteConfiguration, day_count: int, end: int)
     while time.monotonic() < deadline:
         with suppress(OSError):
             get_body("/readyz")
+            get_body(f"/v1/series?detector={detector_id}")  # 503 until its block is loaded
             break
         time.sleep(0.2)
     oldest, one = end - (day_count - 1) * DAY_S, f"detectors={detector_id}&include=typical,interval"
