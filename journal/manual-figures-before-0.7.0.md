@@ -44,3 +44,21 @@ no error or wrong answer. Most of the 400-site runs had no live feed.
 | membership.md | A lost relay's edges move in 9 to 12 s. | verification.md has that measurement. |
 | screening.md | A scattered post waits for up to 13 s, and at most about 2 minutes. | model.md has it. |
 | testing.md | The national load needs 20 GB of disk. | The hub's store and history files alone take 25 GB. |
+| dashboard.md | The gain report's interval covers 92 to 95% in simulation. | It is an [earlier experiment's](forecast-archive.md). A test still requires 90 to 98.5%. |
+
+## Measured again
+
+These ran on one core of a busy AMD EPYC VM.
+
+| | The manual had | 0.7.0 |
+|---|---|---|
+| Importing 2 million rows; without `bulk`, s | 2.1 to 2.6; 6.5 to 9.3 | 5.1 to 6.3; 13 to 17. CPU time: 3.2 to 4.5; 11 to 15. |
+| A day of the archive at 50 and 2,000 detectors, MB; its slowest JSON page, ms | 3.4, 85; 125 | 3.7, 77; 290. An earlier run with 35 days, on a shared core, had 412 ms. |
+| Routes on METR-LA: error; coverage, % | 3.6, 4.2, 5.0; 79, 80, 81 | 3.7, 4.3, 5.0; 80, 81, 82 |
+| Routes on PEMS04: coverage, % | 87, 87, 88 | 88, 88, 88 |
+| Routes on PEMS08: coverage, % | 89, 90, 92 | 90, 91, 93 |
+
+The slower import and page are the machine's. In alternating runs, an import took 5.1, 4.7 and 5.6 CPU seconds with 0.6.0, and 5.6, 4.5 and 4.7 with 0.7.0. A page took 145, 76 and 91 ms, against 92 and 138.
+
+`benchmarks.replica_costs` also times failovers, and the other replicas' answers paused for at most 0.24 s. With all 11 sites and replicas and the benchmark's polling on one core, new joint steps came 5.5 to 51 s after
+a killed trainer, which is [SV23](bugs/bug-sv23-p8-check-fails.md). The second of those runs was stopped after 200 s. On two cores they came after 3.7 to 4.5 s, and an erased replica served after 4.3 to 5.5 s.
