@@ -152,12 +152,17 @@ def feed_sites(region, record, part, start_at, duration_s, has_faults) -> None:
 @duration_option
 @port_option
 @click.option("--rate", default=100_000.0, help="Requests per second of all machines.")
-def send_requests(region, record, part, start_at, duration_s, time_port, rate) -> None:
+@click.option(
+    "--connections",
+    "connection_count",
+    default=16_000,
+    help="Of all machines, besides the hub's. Each has one request in flight.",
+)
+def send_requests(region, record, part, start_at, duration_s, time_port, rate, connection_count):
     index, count = part
     workload = Workload(rate / count, duration_s, seed=region.seed, start_at=start_at)
-    connection_count = workload.connection_count // count
     workload = replace(
-        workload, connection_count=connection_count, process_count=1, name=f"{index}"
+        workload, connection_count=connection_count // count, process_count=1, name=f"{index}"
     )
     clients.send_requests(region, workload, record, time_port)
 

@@ -156,6 +156,7 @@ def format_latencies(plan: Plan, timeline: Timeline, trips: list[RoundTrips]) ->
         yield format_latency(f"{name}, bare TCP", durations_s[times >= start] * 1000)
         yield format_latency(f"{name}, bare TCP before the load", durations_s[times < start] * 1000)
     yield format_requests("all but whole large sites", ~is_whole_large)
+    yield format_latency("of these, until sent", requests["send_delay_us"][~is_whole_large] / 1000)
     posts = [x for site in timeline.sites.values() for x in site.posts if x.sent_at >= start]
     yield format_latency("posts", np.array([x.received_at - x.sent_at for x in posts]) * 1000)
 
