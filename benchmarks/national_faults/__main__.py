@@ -86,6 +86,10 @@ def build_result(run: NationalRun) -> dict:
 
 def format_table(result: dict) -> str:
     gaps_s = {report["name"]: report["serving_gap_s"] for report in result["failovers"]}
+    # The gap after the loss of a majority is measured for only RECOVERY_WINDOW_S.
+    for fault in result["faults"]:
+        if gaps_s.get(fault["name"], 0) >= RECOVERY_WINDOW_S:
+            gaps_s[fault["name"]] = max(gaps_s[fault["name"]], fault["serving_delay_s"])
     rows = [
         TABLE_ROW.format(
             fault["name"],

@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
@@ -70,8 +71,10 @@ def compute_rates(samples: list[HostSample], start: float, end: float) -> Counte
     rates = Counter()
     if len(inner) > 1:
         first, last = inner[0], inner[-1]
-        for name, value in last.counters.items():
-            rates[name] = max(0, value - first.counters.get(name, 0)) / (last.time - first.time)
+        for earlier, later in pairwise(inner):
+            for name, value in later.counters.items():
+                increase = max(0, value - earlier.counters.get(name, 0))
+                rates[name] += increase / (last.time - first.time)
         rates.update(cpu_count=last.cpu_count, memory_bytes=last.memory_bytes, host_count=1)
     return rates
 
