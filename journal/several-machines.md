@@ -12,3 +12,100 @@
 
 The first attempt at C saturated its one-core machines, so it is repeated on machines of two cores, 100 for 4,000 sites and 10 for 400. A is repeated on the
 last commit, at the full 100,000 requests/s, which needs the client machines and small sites' machines of B.
+
+B is in [Where the time goes across machines](time-across-machines.md). All machines are AMD EPYC VMs whose speed differs up to threefold, and whose network is tunneled in user space on their own cores.
+A power loss there kills the programs and drops the unsynced writes of an 8 GiB file system. It is no reboot: the monotonic clock and the boot id stay, and the script deletes the sites' files in `/dev/shm` itself.
+
+## The driver
+
+`benchmarks/several_machines` reuses the layout, feeds, probes, load generator and checker of the one-machine benchmarks. It starts nothing on another machine and copies no file.
+
+| Decision | Chosen | Alternative, and why not |
+|---|---|---|
+| When a power loss began and ended | The host's last heartbeat (50 ms), and its next `serve` | The platform's own times are a second wide, and a write is judged within 0.8 s of the start. |
+| Clocks of the record | Each machine takes its offset from one machine over TCP, and keeps it in `RECORD_CLOCK_OFFSET_US`. | Wall clocks are what the test skews. The packet capture used them too, so a step back would have folded two windows into one. |
+| The network's floor | Bare TCP exchanges from every client during the load, to the hosts in proportion to their requests | nginx under the same load is a better control, but needs a second run, and cannot answer subsets. |
+| Where to check | On one of the machines | A record has up to 5 GB. |
+
+Not checked across machines: the content of peer packets (P6 rests on the audit logs), the values of forecasts, pulled feeds, relays and the registrar. No fault left a replica alive without a majority, so its 503 was not tested.
+The checker's "longest gap" after the loss of a majority stopped at its window of 10 s, which made a gap of 28 s look like 10. The table now gives the time until the site served.
+
+## A: faults
+
+The hub has three replicas, 150 neighbors and 5,000 detectors. That is as large as fits: a replica's 6.4 GB and the copies for snapshots share 8 GiB. The MTU is 1500. The delay and the loss are between the hub and all
+other sites, and not toward the clients. From "Clocks" on, the wall clocks of some site machines are 30 s ahead and of others 7 s behind, and the replicas' are 0, +7 and -7 s. An eighth is a city and about 50 small sites.
+A slow disk has 20 IOPS for the 10 s before the power loss. Each power loss lasts 4 to 6 s.
+
+### Run 1: `6a2e9fc8`, 37 machines, 25,000 requests/s
+
+**No wrong answer or loss** in 18,001,773 responses, 288,928 probe writes and 993,318 checks of a feed's reading at a replica. No request failed at a healthy site. The largest windows of peer traffic were 64,642 bytes in 1 s and 444,744 in 10 s.
+
+| Fault | Healthy sites: p99; p99.9, ms | All edges in use, s | Hub's longest gap, s |
+|---|---|---|---|
+| Round trip of 100 ms | 31; 94 | | |
+| 300 ms with 1% loss | 22; 72 | | |
+| The hub is cut off for 30 s | 13; 49 | 12.6 | |
+| Clocks | 14; 54 | 1.0 | |
+| Power loss of the trainer, twice | 18; 38 and 19; 53 | 16.2 and 14.1 | 0.61 and 0.10 |
+| Of a follower | 31; 107 | 2.4 | 0.004 |
+| Of an eighth | 30; 69 | 9.1 | |
+| Of an eighth, with slow disks | 24; 65 | 10.5 | |
+| Of the whole hub, with slow disks | 17; 31 | 26.8 | 19.4 |
+| Of everything | | 35.2 | 28.4 |
+
+Bare TCP had a p99 of 15 to 19 ms. At 100 ms the hub used 99.3% of its neighbors, and the worst edge had 5.6 batches a minute. At 300 ms those were 88.2% and 3.8.
+
+- **P8 failed in 18 of 4,645 cases.** The hub kept 33% and 54% of its updates while an eighth restarted; the other cases that were printed kept 85 to 94%. The first guess was that each change of the set of neighbors costs new recordings.
+  That did not reproduce on one machine, and both windows overlap the minute's correction of an old reading. It did not recur in run 2.
+- The checker also fails P8 for requests that fail over 10 s after a fault's end. These are at sites that had lost power and were still starting.
+- A new trainer needs 4.5 to 6.4 s from its election until it trains. After the loss of all replicas, two were elected within 0.2 s, with different epochs.
+- **A snapshot needs a full copy on the sender's disk for each receiver.** At the first start the second copy ran out of space seven times, and the hub served after 152 s. docs/replicas.md now states that space.
+
+### Run 2: `0d8ca80d`, 81 machines, 100,000 requests/s, clocks and power losses only
+
+**No wrong answer or loss** in 38,109,797 responses, 155,912 probe writes and 404,910 checks of a feed's reading. Healthy sites kept 95% of their updates in all 3,424 cases.
+Five requests timed out at one healthy site, for an unknown reason. The healthy sites' p99 was 20 to 195 ms. After the power loss of a trainer the hub answered within 0.22 s, but trained only after 9 and 24 s, and 448 of its requests failed the second time.
+
+**After both power losses of the whole hub, it never used all neighbors again** in the minute that followed. It served after 22 and 21 s, but its trainer lost its lease 8 to 12 s after it began to serve, was elected again, and so on.
+While the trainer served, its link was full: it sent 26 to 43 MB/s, and bare TCP to it took 180 to 610 ms at the median and up to 1.8 s, against a lease of 0.8 s. Its cores were a third idle. The hub's clients need about 65 MB/s, which three of these links carry and one does not.
+The likely loop is that the trainer serves first, gets all clients, and then cannot reach its followers in time. Replication shares the link with the clients, and nothing limits their share. This is a form of RP25 that needs no slow CPU.
+
+Probes at sites whose clock was 7 s behind failed in the two rounds that began at the top of a minute. The probe posts the interval that has just begun, which is probably in such a site's future.
+
+RUN3
+
+## C: 400 and 4,000 sites
+
+`07ff624c`, equal sites of 50 detectors, 40 on each machine, at an MTU of 1500. Each machine feeds its own sites and sends them 400 HTTPS requests/s over loopback. The figures are medians over the machines, for 60 s.
+
+| Two cores a machine | 400 sites | 4,000 sites |
+|---|---|---|
+| CPU per site, millicores | 12.4 | 12.2 |
+| Memory per site (PSS), MB | 58.1 | 58.2 |
+| Peer traffic per site, bytes/s | 5,492 | 5,612 |
+| Written per site, GB a day | 1.75 | 1.77 |
+| Updates of a machine's slowest site: median; worst machine | 97.8; 96.6% | 97.9; 75.5% |
+| Scheduled gradients applied | 99% | 96% |
+| First start until serving: half, 90% and all of the machines, s | 49, 57, 66 | 58, 75, 103 |
+| Until joint | 59, 69, 69 | 82, 103, 107 |
+| Memory of `cluster up`, MB | 80 | 229 |
+| CPU of `cluster up` during the start, core-seconds | 1.9 | 14 |
+| Failed or wrong responses | 0 of 278,651 | 0 of 2,786,680 |
+
+**A site's cost is flat.** The supervisor's is not, because it reads the whole manifest and scans every site's directory. That, and the larger chance of a slow machine among 100, lengthens the start. `region create` took 10 s for 400 sites on 2 cores,
+and 108 s for a national region of 4,000 on 8.
+
+### What breaks
+
+| 4,000 sites | Failed requests | p99, median machine | Gradients applied | Updates of the slowest site, median machine |
+|---|---|---|---|---|
+| 40,000 requests/s | 0 | 8.8 ms | 96% | 98% |
+| 250,000 requests/s | 0 of 17.5 million | 26 ms | 86% | 96% |
+| 1,000,000 requests/s | 1,754 of 70 million | 409 ms | 2% | 5% |
+| 40,000 requests/s on one core a machine, at an MTU of 60,000 | 0 | 40 ms | 5% | 13% |
+
+No response was wrong. Training breaks first, as designed, once the cores are full; the load generators and the measuring tools run on the same cores. Gradients fall much faster than updates, since an edge needs both of its ends:
+at 250,000 requests/s a few slow machines, down to 9% of their updates, cost all their neighbors' gradients.
+
+**Wrong guess: one core carries 40 sites.** With 400 sites such machines were 76% busy and applied 77% of the gradients. With 4,000 they were full: the supervisor, the tunnel and the tools all cost more, and the last site was joint after 494 s.
+That run says nothing about a site's own cost, so it was repeated on two cores.
