@@ -183,6 +183,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [The promises under the national load, with faults](national-faults.md)
 - [Checking the promises on real machines](real-machine-verification.md)
 - [0.7.0 on several machines](several-machines.md)
+- [Where the time goes across machines](time-across-machines.md)
 
 ## Releases
 

@@ -72,8 +72,6 @@ The likely loop is that the trainer serves first, gets all clients, and then can
 
 Probes at sites whose clock was 7 s behind failed in the two rounds that began at the top of a minute. The probe posts the interval that has just begun, which is probably in such a site's future.
 
-RUN3
-
 ## C: 400 and 4,000 sites
 
 `07ff624c`, equal sites of 50 detectors, 40 on each machine, at an MTU of 1500. Each machine feeds its own sites and sends them 400 HTTPS requests/s over loopback. The figures are medians over the machines, for 60 s.
