@@ -53,7 +53,7 @@ A cost more than 0.2% on clean AMSTERDAM. It also forecast 2.6 vehicles for a ne
 A gradient takes 92 µs per row with 2 points in time per batch and 65 with 4, so a batch now has 4. PyTorch took 77, and 73 with bfloat16 matrix instructions.
 
 ## The last span
-The protocol above, on the last span with seed 0, run once after all choices. 0.6.0's model is its weights on commit 4444bc7d, with the reliability check off. [docs/accuracy.md](../docs/accuracy.md#dead-detectors-and-late-feeds) has the gains and the full backtests.
+The protocol above, on the last span with seed 0, run once after all choices. 0.6.0's model is its weights on commit 4444bc7d, with the reliability check off. [docs/accuracy.md](../docs/accuracy.md#dead-detectors-and-late-feeds) has the full backtests.
 
 | `faulty` | METR-LA | AMSTERDAM | PEMS04 | PEMS08 |
 |---|---|---|---|---|

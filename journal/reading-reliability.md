@@ -126,7 +126,7 @@ The LSTM's state has to be saved per day, as screening's is, so that a correctio
 Not measured: `benchmarks.dirty_feed`, the onset AP, LUZERN, other intervals, sites with under 14 days of readings, an interval that covers both outcomes, and which screening rules could be deleted.
 
 ## The shipped design
-[docs/accuracy.md](../docs/accuracy.md#dead-and-wrong-detectors) has the result. It is from the cheap protocol above, as
+[A later entry](accuracy-of-0.7.0.md#wrong-readings-in-the-short-protocol) has the result. It is from the cheap protocol above, as
 [experiments/shipped_reliability](experiments/shipped_reliability/) runs it on today's code. Constants were chosen on the middle span. [The review](bugs/reliability-review.md) changed which readings are masked.
 
 | Question | Options | Choice |

@@ -12,6 +12,8 @@ true free-flow speed. With one hour of history, the Brier score fell by 19% on M
 ([faulty-fleets.md](../faulty-fleets.md#the-three-wrong-forecasts)).
 
 In the test's jam, the release 0.7.0 gives a probability of 0.0025, and the weights of 0.6.0 give 0.0004 in the same code. The test needs 0.5.
+On real sites with one hour of history (`experiments/new_site_congestion.py`), the worst calibration gap is 37, 29 and 1 points on METR-LA, PEMS04 and PEMS08; 0.6.0's weights have 48, 36 and 1.
+Over the first two days of `evaluate --case new` it is 4 to 6 points, and the interval covers 72 to 80% in an outage.
 
 **Failed attempts.** We scored the congestion probabilities of 300 new sites in each of PEMS04, PEMS08, AMSTERDAM and
 METR-LA. Raising each free-flow speed to the site's median cut the Brier score by 2% to 32%. But where a quarter of the
