@@ -68,9 +68,38 @@ Five requests timed out at one healthy site, for an unknown reason. The healthy 
 
 **After both power losses of the whole hub, it never used all neighbors again** in the minute that followed. It served after 22 and 21 s, but its trainer lost its lease 8 to 12 s after it began to serve, was elected again, and so on.
 While the trainer served, its link was full: it sent 26 to 43 MB/s, and bare TCP to it took 180 to 610 ms at the median and up to 1.8 s, against a lease of 0.8 s. Its cores were a third idle. The hub's clients need about 65 MB/s, which three of these links carry and one does not.
-The likely loop is that the trainer serves first, gets all clients, and then cannot reach its followers in time. Replication shares the link with the clients, and nothing limits their share. This is a form of RP25 that needs no slow CPU.
+The likely loop is that the trainer serves first, gets all clients, and then cannot reach its followers in time. Replication shares the link with the clients, and nothing limits their share. It is listed under RP51.
 
 Probes at sites whose clock was 7 s behind failed in the two rounds that began at the top of a minute. The probe posts the interval that has just begun, which is probably in such a site's future.
+
+### Run 3, the release's check: the source of `f41347f3`, 81 machines, 100,000 requests/s, all faults
+
+It has the machines of run 2 and the schedule of run 1, and ran once. **The checker failed P8 and one probe that it files under P9.** P1 to P7 held in 71,167,197 responses, and all 285,885 probe writes and 606,240 checks of a feed's reading were on disk.
+The largest windows of peer traffic were 65,987 and 437,572 bytes. All 12 changes of detectors took under 10 s, and no log has a traceback.
+
+| Fault | Failed requests at healthy sites | p99; p99.9, ms | All edges in use, s | Hub's longest gap, s |
+|---|---|---|---|---|
+| Round trip of 100 ms | 0 | 48; 145 | | |
+| 300 ms with 1% loss | **34,119** | 67; 1,788 | | |
+| The hub is cut off for 30 s | **53,425** | 1,203; 1,935 | 37.1 | |
+| Clocks | **86,697** | 1,860; 2,013 | 0.8 | |
+| Power loss of replica 1 | 0 | 26; 74 | 17.8 | 0.003 |
+| Of replica 2, a follower | 0 | 13; 24 | 2.1 | 0.001 |
+| Of replica 3, the trainer | 0, and 22,796 at the hub | 13; 30 | 60.8 | 0.59 |
+| Of an eighth | **25,157** | 1,685; 1,974 | 15.5 | |
+| Of an eighth, with slow disks | 0 | 41; 157 | 10.0 | |
+| Of the whole hub, with slow disks | 0 | 22; 49 | 39.7 | 22.6 |
+| Of everything | | | 38.7 | 18.4 |
+
+At 100 ms the hub used 99.9% of its neighbors, and at 300 ms 98.4%. The worst edge had 7.5 batches a minute in both, against a target of 12. Bare TCP had a p99 of 15 to 18 ms, and 543 ms at the hub.
+
+- **The hub lost its trainer three times while no replica had a fault,** from just after the delay was lifted. Every failure that the checker printed is a timeout at the hub; those under "Clocks" had begun before the clocks changed.
+  Bare TCP to the trainer took 107 to 281 ms at the median in two of those periods of 20 s. So this looks like the loop of run 2 (RP51), but it needs no restart: a replica's link at this MTU carries little more than its third of the hub's clients.
+  What congested the link first was not found. Run 1 had a quarter of the requests, and no failure at a healthy site.
+- P8's update rate failed in 7 of 4,624 cases. The hub kept 23 to 74% in three of those periods, and a small site 90 to 94%.
+- **One of 99,687 level probes returned to its earlier value.** Replica 1 had served the new level, and 1.2 s after the post's acknowledgment a replica served exactly the old forecast, once. The reading was on all disks.
+  No election was near, the links were congested, and the replicas showed a new step up to 0.4 s apart. Replicas order steps, so the likely cause is a replica that still had an earlier publication of the same step. That is within the 2 s that a reading may take.
+  The probe records neither the replica nor the step, so this is unconfirmed, and the check stays as it is.
 
 ## C: 400 and 4,000 sites
 
