@@ -37,3 +37,5 @@ A suspension of the whole region has the same effect: four forecasts lacked a co
 **A large site takes longer.** On [several machines](../several-machines.md), each new trainer of a hub of 5,000 detectors needed 4.5 to 6.4 s from its election to its first forecast, so no step was saved for 6 to 7 s.
 The replicas served the inherited forecast meanwhile. A follower has no engine, and a new one forecasts every block before its first step ([RP56](bug-rp56-first-steps-save-null-blocks.md)). That time was not profiled.
 With 100,000 requests/s in the region, on 0d8ca80d, two such failovers left gaps of 13 and 28 s in the training.
+
+One of 99,687 probes of the [release check on several machines](../several-machines.md) got the earlier forecast 1.2 s after its post. A lagging replica is the likely cause, but is unconfirmed, and no test has this trigger.

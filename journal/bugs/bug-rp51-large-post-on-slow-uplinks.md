@@ -26,3 +26,5 @@ Test: `tests/replication/test_simulator.py::test_large_post_on_slow_uplinks_caus
 All clients went to the first replica that served, which was the trainer. Its link was saturated at 35 MB/s, and bare TCP had a median round trip of 300 to 600 ms and a longest of 1.8 s.
 The lease ended 8 to 12 s after each election, and the same replica was elected again. The hub was not joint in the 55 s that were observed. No answer was wrong, and no reading was lost.
 Two replicas' links could carry that load. No test has this trigger, and neither workaround was tried.
+
+The [release check on several machines](../several-machines.md) lost the lease three times with no fault or restart of a replica. The trainer's link was measurably congested in two of them.
