@@ -52,3 +52,34 @@ The same command on the same kind of VM, with the two commits alternating. Each 
 
 The CPU per update is from 10 s without requests, which may include a minute's burst. The writes rose above the target of 2 GB; the cause was not looked for.
 Release 0.5.0 over HTTP kept 85, 81 and 25% of the slowest site's updates on 6, 5 and 4 cores. Fewer than 8 cores were not tried with this commit.
+
+## The release
+Three comparisons with `python -m benchmarks.reference_load --https` on the same kind of VM. Rows are in the order of the runs. No run with figures had a violation. "Wait" is the vCPUs' wait for the host.
+
+- A: `--site-cpus 0-7 --client-cpus 8-15 --processes 4`, against the first working version
+- B: `--sites 1000 --rate 100000 --site-cpus 0-21 --client-cpus 22-31 --processes 9 --start-cpus 0-31 --start-timeout 200 --idle 5`, under `timeout 250`
+- C: `--site-cpus 0-7 --client-cpus 8-15 --start-cpus 0-31 --idle 5`, against 0.6.0
+
+| | Commit | Service level | Cores; servers | p50; p99; p99.9, ms | Errors, % | Slowest site's updates; neighbors, % | CPU per update, ms | GB a day | MB | Start, s | Sent late, % | Wait, s |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| A | 4996c0d1 | Aborted: no status response | | | | | | | | | | 82 |
+| A | 1e559dab | Yes | 4.99; 2.33 | 0.24; 0.93; 2.8 | 0 | 96.5; 99.8 | 3.36 | 1.6 | 60 | 86 | 0.13 | 1.1 |
+| A | 4996c0d1 | Aborted: no status response | | | | | | | | | | 34 |
+| A | 1e559dab | Yes | 5.08; 2.40 | 0.24; 0.95; 8.2 | 0 | 95.8; 98.9 | 3.23 | 1.7 | 57 | 76 | 0.05 | 0.6 |
+| A | 4996c0d1 | No | 7.95 | 65; 2,710; 3,437 | 20.5 | 59.2; 75.5 | 7.37 | | 52 | 120 | 1.4 | 10 |
+| A | 1e559dab | No | 5.34; 2.49 | 0.26; 1.55; 8.0 | 0 | 95.6; 96.0 | 4.47 | 1.8 | 57 | 78 | 0.18 | 4.2 |
+| B | 4e66b3e4 | Timed out | | | | | | | | | | 423 |
+| B | f32824f1 | Timed out | | | | | | | | | | 359 |
+| B | 4e66b3e4 | No | 17.4; 10.1 | 0.41; 859; 1,718 | 0 | 97.3; 100.0 | 3.96 | 1.8 | 60 | 83 | 22 | 64 |
+| B | f32824f1 | No | 18.3; 10.3 | 0.41; 1,496; 2,267 | 0.07 | 93.0; 98.7 | 3.43 | 1.7 | 59 | 70 | 19 | 1.4 |
+| B | 4e66b3e4 | No | 18.9; 10.3 | 0.61; 1,974; 2,406 | 0.19 | 93.2; 97.1 | 3.62 | 1.9 | 60 | 80 | 25 | 4.3 |
+| B | f32824f1 | No | 20.3; 10.9 | 0.45; 119; 397 | 0 | 81.9; 53.0 | 3.70 | 1.7 | 62 | 80 | 12 | 4.3 |
+| C | 42f09c94 | No | 5.91; 2.44 | 0.28; 1.68; 153 | 0 | 93.2; 95.5 | 4.41 | 13.0 | 77 | 29 | 0.12 | 5.4 |
+| C | f16de26a | No | 5.42; 2.45 | 0.27; 1.30; 5.7 | 0 | 94.6; 97.5 | 4.42 | 1.8 | 58 | 32 | 0.09 | 11 |
+| C | 42f09c94 | No | 5.65; 2.35 | 0.27; 1.40; 32 | 0 | 94.9; 97.0 | 4.17 | 13.1 | 77 | 28 | 0.07 | 51 |
+| C | f16de26a | No | 5.38; 2.41 | 0.26; 1.22; 3.4 | 0 | 95.1; 96.3 | 3.75 | 1.8 | 59 | 29 | 0.09 | 2.7 |
+| C | 42f09c94 | No | 5.52; 2.29 | 0.26; 1.13; 7.0 | 0 | Just under 95; 97.7 | 4.80 | 13.6 | 78 | 33 | 0.11 | 264 |
+| C | f16de26a | Yes | 4.97; 2.25 | 0.24; 0.95; 2.8 | 0 | 95.9; 99.0 | 3.56 | 1.9 | 60 | 32 | 0.07 | 7.5 |
+
+- The p99.9 of 139 and 169 ms that 8597afd3 had on seven cores did not appear on eight. Seven cores were not run again; they had held the service level in one of three runs.
+- In B the generator did not keep up. Probes hit the ingest timeout of 5 s in both runs that timed out and in the last run. The cause of that run's 53% of neighbors is unknown.
