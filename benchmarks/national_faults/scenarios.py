@@ -98,19 +98,20 @@ def list_memory_files(deployment: Deployment, sites: list[Site]) -> set[str]:
     return {path for path in paths if path.startswith("/dev/shm/")}
 
 
-def power_off_sites(deployment: Deployment, sites: list[Site]) -> None:
-    paths = list_memory_files(deployment, sites)
+def power_off_sites(deployment: Deployment, sites: list[Site], memory_paths: set[str]) -> None:
+    """List `memory_paths` before the fault's start is recorded, since that can take seconds."""
     deployment.processes.kill_sites(sites)
     for replica in list_replicas(sites):
         deployment.volumes[replica.name].drop_unsynced_writes()
-    for path in paths:
+    for path in memory_paths:
         Path(path).unlink(missing_ok=True)
 
 
 def cut_power(deployment: NationalDeployment, duration_s: float) -> None:
     sites = deployment.roles.disk_sites
+    memory_paths = list_memory_files(deployment, sites)
     with deployment.record_fault("power_loss", sites):
-        power_off_sites(deployment, sites)
+        power_off_sites(deployment, sites, memory_paths)
         time.sleep(duration_s)
     deployment.processes.start_sites(sites)
 
@@ -119,8 +120,9 @@ def cut_hub_power(deployment: NationalDeployment, duration_s: float, is_whole: b
     hub = deployment.roles.hub
     replicas = [hub if is_whole else find_replica(hub, "trainer")]
     kind = "majority" if is_whole else "minority"
+    memory_paths = list_memory_files(deployment, replicas)
     with replica_scenarios.record_fault(deployment.select_part([hub]), kind):
-        power_off_sites(deployment, replicas)
+        power_off_sites(deployment, replicas, memory_paths)
         time.sleep(duration_s)
     deployment.processes.start_sites(replicas)
 
