@@ -211,3 +211,48 @@ The columns count as in run 8. The few changes to `src/` after that commit were 
 - The new finding for requests between faults counted 351 at a city. They are the last 0.1 s of its restart after `power-loss`, which outlasted the window of 10 s.
 - In `no-fault`, 15 of the hub's 56 neighbors applied no gradient from it, and it applied none from one of them. The hub's change of detectors overlapped that scenario. The cause was not examined.
 - The hub's collapse of run 15 did not recur, and no fix for it was made.
+
+## Run 17: the source of release 0.7.0
+
+This is `--sites 150 --size 0.1 --site-cpus 12-26 --client-cpus 27-31` on f41347f3, on an AMD EPYC VM at a load of 21 to 101. The upgrade check and the simulator ran on the other vCPUs during the first half,
+and the creation of a national region during the last three faults. The generator sent 38% of its requests over 1 ms late. It ran once, and **exited with 1.**
+
+| Fault | Healthy sites: failed requests | p99, ms | p99.9, ms | All edges in use, s | Hub's longest gap, s |
+|---|---|---|---|---|---|
+| 1:no-fault | 107,836 of 1,123,646 | 1897.25 | 2136.62 | 13.2 |  |
+| 2:empty-disk | 131,670 of 860,737 | 718.98 | 1823.58 | 29.08 |  |
+| 3:old-disk | 0 of 592,974 | 246.78 | 465.06 | 6.1 |  |
+| 4:restore | 1,494 of 845,489 | 1276.8 | 1897.25 | 7.27 |  |
+| 5:power-loss | 0 of 395,021 | 89.89 | 162.82 | 17.8 |  |
+| 6:kill-tenth | 39,373 of 457,815 | 1860.05 | 2013.38 | 40.66 |  |
+| 7:pause-tenth | 0 of 601,095 | 306.84 | 544.9 | 3.63 |  |
+| 8:partition | 0 of 938,702 | 130.95 | 251.71 | 12.42 |  |
+| 9:kill-trainer | 0 of 491,813 | 190.77 | 389.15 | 26.22 | 1.22 |
+| 10:pause-trainer | 0 of 465,156 | 176.24 | 352.46 | 17.63 | 0.295 |
+| 11:isolate-trainer | 0 of 557,178 | 1068.37 | 1354.95 | 27.57 | 8.08 |
+| 12:old-disk-trainer | 0 of 756,265 | 345.55 | 544.9 | 20.97 | 0.179 |
+| 13:erase-trainer | 0 of 405,693 | 84.7 | 162.82 | 24.73 | 0.112 |
+| 14:power-loss-trainer | 0 of 434,265 | 261.88 | 447.01 | 34.91 | 0.729 |
+| 15:elect-loading | 0 of 640,458 | 555.8 | 1047.42 | 2.14 | 2.272 |
+| 16:kill-trainer-worker | 0 of 372,583 | 176.24 | 325.62 | 24.01 | 0.053 |
+| 17:kill-trainer-servers | 0 of 371,868 | 101.23 | 179.76 | 2.48 | 0.041 |
+| 18:kill-hub | 0 of 391,397 | 210.62 | 691.06 | 99.71 | 10.0 |
+| 19:power-loss-hub | 0 of 516,713 | 718.98 | 1156.43 | 38.59 | 10.0 |
+| 20:lose-feed | 5,833 of 1,648,537 | 1973.9 | 2136.62 | 2.09 |  |
+| 21:lose-relay-1 | 0 of 941,352 | 534.21 | 1328.38 | 23.02 |  |
+| 22:lose-relay-2 | 0 of 939,979 | 1227.22 | 1556.41 | 9.01 |  |
+| 23:lose-registrar | 131,413 of 1,354,929 | 2222.93 | 2553.45 | 2.1 |  |
+| 24:kill-without-registrar | 0 of 379,728 | 948.68 | 1227.22 | 28.7 |  |
+
+**No response was wrong and no reading was lost,** in 45,178,195 responses and 435,797 checks of a reading. Of 46,514,681 requests, 1,336,486 failed, those at the faulty sites included. The checker reported two promises as violated.
+
+- **P9: six writes acknowledged without a majority,** in `power-loss-hub`. The test was wrong. It recorded the fault's start, and then listed the hub's open files before it killed anything.
+  The writes were acknowledged 1.4 to 2.4 s after that start, and all three replicas answered with advancing steps until 2.8 s. All six readings were exported. The list is now made first. The changed scenarios have not been run.
+- **P6: one packet of 5,059,260 went to an address that is no neighbor's,** from s012 to the harness's own 198.18.0.1. It had 54 bytes, which are only the Ethernet, IP and TCP headers, and came during the region's start, 19 s before that site's next packet.
+  It was probably the kernel's reset to a poll of a port that was still closed. The capture keeps no flags, so that is unconfirmed, and the check is unchanged.
+
+**The time limits were missed far more widely than in run 16, even without a fault.** The cause is not known. This VM needs more CPU time per request than run 16's Xeon, and was shared, but no run of the earlier commit was made on it, so a regression is not excluded.
+
+- The erased replica took 204 s to catch up. Its first snapshot failed after 40 s, because the trainer had handed over as `worker_stalled` and its log had changed. The second took 150 s.
+- Trainers handed over as `worker_stalled` several times in that period, and after `kill-hub` the hub needed 99 s to use all neighbors.
+- In 221,346 responses `latest_reading` lacked a post that was over 2 s old, and in 95,795 the origin was over 15 s late.
