@@ -247,9 +247,11 @@ and the creation of a national region during the last three faults. The generato
 **No response was wrong and no reading was lost,** in 45,178,195 responses and 435,797 checks of a reading. Of 46,514,681 requests, 1,336,486 failed, those at the faulty sites included. The checker reported two promises as violated.
 
 - **P9: six writes acknowledged without a majority,** in `power-loss-hub`. The test was wrong. It recorded the fault's start, and then listed the hub's open files before it killed anything.
-  The writes were acknowledged 1.4 to 2.4 s after that start, and all three replicas answered with advancing steps until 2.8 s. All six readings were exported. The list is now made first. The changed scenarios have not been run.
+  The writes were acknowledged 1.4 to 2.4 s after that start, and all three replicas answered with advancing steps until 2.8 s. All six readings were exported. The list is now made first. A second reader confirmed the times, and that the test is as strict. The changed scenarios have not been run.
 - **P6: one packet of 5,059,260 went to an address that is no neighbor's,** from s012 to the harness's own 198.18.0.1. It had 54 bytes, which are only the Ethernet, IP and TCP headers, and came during the region's start, 19 s before that site's next packet.
-  It was probably the kernel's reset to a poll of a port that was still closed. The capture keeps no flags, so that is unconfirmed, and the check is unchanged.
+  It was probably the kernel's reset to a poll of a port that was still closed. The capture's filter excludes resets, but its socket receives packets before the filter is attached, and this was its first packet by 7 s. It keeps no flags, so that is unconfirmed. Draining the socket is left to do.
+
+The capture also matched the 8-byte pattern of the marker readings once, at s061. This load posts no markers, so its report omits that check, and the match is taken for chance in 2.4 million frames.
 
 **The time limits were missed far more widely than in run 16, even without a fault.** The cause is not known. This VM needs more CPU time per request than run 16's Xeon, and was shared, but no run of the earlier commit was made on it, so a regression is not excluded.
 
