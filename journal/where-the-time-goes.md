@@ -45,3 +45,30 @@ That one, on a Xeon VM, had a p99 of 2.1 s, 2.7% errors and 13% of the neighbors
 - **The tail is the hub's worker.** It needs 1.27 cores, and holds the GIL for 59% of the time. Under load it gets 0.83, and waits in the run queue for 0.57 s of each second, although 1.9 cores are idle.
   It kept 79% of its updates and used 84% of its neighbors. Its worst edge had 6.2 batches a minute.
 - In each minute's burst the small workers need one more core, and up to 80 of them wait for it.
+
+## After the work on the hub: fed4ebb3, and the release's source
+[The hub's worker](hub-worker.md) and [its reloads](large-reloads.md) were changed next. [Across machines](time-across-machines.md) that turned a collapse into a run that missed only the latencies.
+**On this one machine both later runs were worse than the first.** Neither had a violation. The second had `--site-cpus 0-21 --client-cpus 22-31`.
+
+| | 4e66b3e4 | fed4ebb3 | f41347f3 |
+|---|---|---|---|
+| Cores for the sites; used | 16; 14.2 | 16; 15.7 | 22; 20.8 |
+| What else ran | Nothing | A soak on 4 vCPUs, two samplers, a profiler, and for a while a stray process | A fault check until the start, and its checker until the load |
+| Median; p99; p99.9, ms | 0.28; 162; 1,652 | 12; 2,171; 2,406 | 29; 2,118; 2,359 |
+| Errors, %; neighbors used, % | 0.04; 88 | 3.5; 1.4 | 1.2; 34 |
+| Forecasts are served by half, 90% and all sites, s | 52, 68, 75 | 47, 68, 80, on 28 vCPUs | 58, 74, 87 |
+| The hub has every block, s | 129 | 133 | 142 |
+| Cores without requests | 6.6 | 6.6 | 7.7 |
+| Servers' CPU per request, µs | 98 | 119 | 139 |
+| Under load: user code; kernel and network; idle with disk; idle | 9.8; 4.3; 0.1; 1.9 | 10.9; 5.0; 0; 0 | 15.4; 5.9; 0; 0.7 |
+| The hub's worker: running; waiting for a core | 0.83; 0.57 | 0.2; 1.4 | 0.5; 1.2 |
+| The generator: late requests, %; its busiest process, % of a core | 1.4; 66 | 28; 76 | 45; 75 |
+
+**A regression is not excluded,** since the commits were not alternated: a run takes 11 minutes of the whole machine. The unchanged generator also became costlier and late, which points at the host,
+and the reconnecting clients' handshakes are part of the servers' time. Against that, 1,000 equal sites took [5 to 7% more cores](idle-measurements-0.7.0.md) than with 4e66b3e4 in two alternating pairs.
+
+## What stands in the way
+- **The servers.** At the measured 98 to 139 µs, 100,000 requests/s take 10 to 14 cores here. They cost about what nginx costs for a fixed body, most of it in the kernel and OpenSSL, so the product's own code has little left to give.
+  With 6.6 cores for the sites without requests, 16 cores of this processor have no slack.
+- **More cores gave little.** Each piece of work became costlier when more vCPUs were busy. They may be hardware threads that share cores and one cache, which was not measured.
+- **The hub's worker has no reserved core.** It has the weight of one server among hundreds, so saturation hits it first. Reserving a core in `cluster up` is the next thing to try.
