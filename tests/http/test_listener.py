@@ -13,6 +13,7 @@ import pytest
 
 from splitcast.http import limits, listener
 from splitcast.http.server_table import ServerTable
+from splitcast.system.clocks import read_monotonic
 from tests.support.api import RunningApi, encode_post, encode_request
 from tests.support.cluster import wait_until
 
@@ -209,10 +210,13 @@ def test_replica_drops_an_abandoned_post_whose_end_arrives_after_a_short_pause(
     assert api.backend.store_call_count == 0
 
 
+@pytest.mark.parametrize("has_replicas", [False, True])
 @pytest.mark.parametrize("is_new_connection", [False, True])
 def test_post_that_timed_out_during_a_short_pause_is_not_stored(
-    replicated_backend, api, monkeypatch, is_new_connection
+    start_api, monkeypatch, is_new_connection, has_replicas
 ):
+    monkeypatch.setattr("tests.support.api.FakeBackend.has_replicas", lambda _: has_replicas)
+    api = start_api()
     monkeypatch.setattr("splitcast.http.handshake_queue.MIN_ABANDONED_AGE_MS", 60_000)
     client = api.connect()
     assert client.send_request(encode_request()).status == 200
@@ -223,6 +227,24 @@ def test_post_that_timed_out_during_a_short_pause_is_not_stored(
         client.socket.shutdown(socket.SHUT_WR)
     assert client.read_response().status == 503
     assert api.backend.store_call_count == 0
+
+
+def test_posts_are_ordered_by_their_arrival_in_the_kernel(start_api, https, monkeypatch):
+    client = (api := start_api(https)).connect()
+    monkeypatch.setattr(api.backend, "store_post", store_post := Mock(wraps=api.backend.store_post))
+    assert client.send_request(encode_request()).status == 200
+    with api.pause_loop():
+        send_times = [read_monotonic()]
+        client.socket.sendall(encode_post())
+        time.sleep(0.1)
+        resume_time = read_monotonic()
+    assert client.read_response().status == 200
+    for _ in range(20):  # the kernel's clock is coarser than a round trip
+        send_times.append(read_monotonic())
+        assert client.send_request(encode_post()).status == 200
+    arrival_times = [call.args[2] for call in store_post.call_args_list]
+    assert arrival_times[0] < resume_time
+    assert all(map(float.__le__, send_times, arrival_times))
 
 
 def test_timeout_of_a_running_post_counts_from_its_arrival_in_the_kernel(api, monkeypatch):

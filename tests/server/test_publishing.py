@@ -11,7 +11,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from splitcast.server.configuration_watcher import ConfigurationWatcher
 from splitcast.server.forecast_stream import StreamHub
+from splitcast.server.head_cache import HeadCache
 from splitcast.settings.api_access import NamedToken
 from tests.support.api import build_forecast, build_large_forecast, encode_post, encode_request
 from tests.support.browser import open_page
@@ -344,3 +346,39 @@ def test_stream_sends_a_change_of_the_manifest(api):
 
     api.run_coroutine(apply_configuration())
     assert read_event(client)[1]["speed_unit"] == "unspecified"
+
+
+def test_slow_reload_refuses_requests_instead_of_accepting_the_previous_tokens(start_api):
+    add_partner(api := start_api(job_timeout_s=0.2))
+    client, request = api.connect(), encode_request(token=PARTNER_TOKEN)
+    assert [client.send_request(request).status for _ in range(2)] == [200, 200]
+
+    async def report_change():
+        watcher = ConfigurationWatcher(api.server.hold_requests)
+        watcher._handle_signal()
+        return await watcher.wait_for_change(None)
+
+    release_requests = api.run_coroutine(report_change())
+    for each in (request, request, encode_post()):
+        response = client.send_request(each)
+        assert (response.status, b"tokens have not been read" in response.body) == (503, True)
+    assert client.send_request(encode_request("/healthz")).status == 200
+    api.backend.update_settings(named_tokens={})
+    api.reload_server()
+    with api.pause_loop():
+        api.loop.call_soon_threadsafe(release_requests)
+    wait_until(lambda: client.send_request(request).status == 401)
+    assert client.send_request(encode_request()).status == 200
+    assert api.backend.store_call_count == 0
+
+
+def test_change_of_the_tokens_during_a_request_leaves_no_cached_head(api, monkeypatch):
+    cache, add_request = api.server.router.head_cache, HeadCache.add_request
+
+    def add_request_after_signal(*arguments):
+        api.server.hold_requests(api.loop.create_future())
+        add_request(*arguments)
+
+    monkeypatch.setattr(HeadCache, "add_request", add_request_after_signal)
+    assert api.send_request(encode_request()).status == 200
+    assert cache.find_head(encode_request()).answer_request(encode_request(), 0.0) is None

@@ -14,6 +14,7 @@ TCP_ESTABLISHED = 1
 TCP_CLOSE_WAIT = 8
 MIN_ABANDONED_AGE_MS = 1000  # a client may also close its side right after its request
 MAX_HALF_CLOSE_DELAY_S = 0.1  # after its request; a client that closes later has timed out
+INPUT_AGE_RESOLUTION_S = 0.011  # of `read_input_age_s`: the kernel's longest tick, and rounding
 _STATE_AND_AGES = struct.Struct("=B51xII")  # tcpi_state, tcpi_last_data_recv, tcpi_last_ack_recv
 OLDEST_FRACTION = 0.25  # of the handshakes, so that a client with a long timeout never starves
 

@@ -4,6 +4,7 @@ llhttp enforces no size limit, and httptools concatenates the fragments of a hea
 reports them. The head limit therefore counts the bytes fed to the parser, not its callbacks.
 """
 
+import asyncio
 import re
 from collections.abc import Callable
 from http import HTTPStatus
@@ -43,6 +44,7 @@ class Request:
         "grant",
         "has_waited",
         "headers",
+        "hold",
         "is_abandoned",
         "job_id",
         "keep_alive",
@@ -52,7 +54,6 @@ class Request:
         "queue_time",
         "raw_bytes",
         "target",
-        "was_held",
     )
 
     method: bytes
@@ -68,16 +69,17 @@ class Request:
         self.raw_bytes = b""  # set if one feed_data call held exactly this request
         self.grant: Grant | None = None  # set once its token is verified
         self.has_waited = False  # its client may have turned to another replica
-        self.was_held = False  # it has waited for a reload of the tokens
         self.attempt_count = 0  # computations of its response from a forecast
         self.job_id = 0  # by which a replica's worker refers to it
         self.queue_time: float | None = None  # at which it entered its first job queue
         # These are not sent to another process. Only a request for a change has a client.
+        self.hold: asyncio.Future[None] | None = None  # the reload of the tokens that it awaits
         self.is_abandoned: Callable[[], bool] = bool
         self.get_client: Callable[[], WaitingClient | None] | None = None
 
     def __getstate__(self) -> tuple[None, dict[str, object]]:
-        names = (name for name in self.__slots__ if name not in ("is_abandoned", "get_client"))
+        local_names = "hold", "is_abandoned", "get_client"
+        names = (name for name in self.__slots__ if name not in local_names)
         return None, {name: getattr(self, name) for name in names}
 
     def get_memory_bytes(self) -> int:

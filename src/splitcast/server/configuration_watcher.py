@@ -1,6 +1,7 @@
 """Starts the server's reloads, and holds requests back until a changed file has been read.
 
 Otherwise a server that resumes from a pause would answer a token that was revoked meanwhile.
+Only the reload ends a hold. The router refuses the requests of one that lasts too long.
 """
 
 import asyncio
@@ -11,17 +12,11 @@ from pathlib import Path
 
 from splitcast.ipc.reconfiguration import watch_directory
 
-MAX_HOLD_S = 1.0  # if the disk stalls, requests continue with the previous tokens
-
 
 class ConfigurationWatcher:
-    def __init__(
-        self,
-        hold_requests: Callable[[asyncio.Future[None]], None],
-        max_hold_s: float | None = MAX_HOLD_S,
-    ) -> None:
+    def __init__(self, hold_requests: Callable[[asyncio.Future[None]], None]) -> None:
         """A signal handler calls `hold_requests`."""
-        self._hold_requests, self._max_hold_s = hold_requests, max_hold_s
+        self._hold_requests = hold_requests
         self._loop = asyncio.get_running_loop()
         self._files_changed = asyncio.Event()
         self._hold: asyncio.Future[None] | None = None  # for changes that no reload has begun with
@@ -48,12 +43,7 @@ class ConfigurationWatcher:
         if self._hold is None and not self._loop.is_closed():
             self._hold = hold = self._loop.create_future()
             self._hold_requests(hold)
-            self._loop.call_soon_threadsafe(self._report_change, hold)
-
-    def _report_change(self, hold: asyncio.Future[None]) -> None:
-        if self._max_hold_s is not None:
-            self._loop.call_later(self._max_hold_s, _release_hold, hold)
-        self._files_changed.set()
+            self._loop.call_soon_threadsafe(self._files_changed.set)
 
 
 def _release_hold(hold: asyncio.Future[None] | None) -> None:

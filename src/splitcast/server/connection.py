@@ -16,7 +16,12 @@ from typing import cast
 
 from splitcast.errors import AbandonedRequestError
 from splitcast.http.endpoint import Retry
-from splitcast.http.handshake_queue import has_client_timed_out, is_abandoned, read_input_age_s
+from splitcast.http.handshake_queue import (
+    INPUT_AGE_RESOLUTION_S,
+    has_client_timed_out,
+    is_abandoned,
+    read_input_age_s,
+)
 from splitcast.http.iteration_limit import MIN_CONNECTION_COUNT
 from splitcast.http.job_queue import JobResult
 from splitcast.http.large_response import LargeResponse
@@ -246,8 +251,7 @@ class HttpConnection(asyncio.Protocol):
 
     def _start_wait(self) -> None:
         self._is_waiting = True
-        if self._router.stalls.has_replicas():
-            self._update_wait_start_time()
+        self._update_wait_start_time()
 
     def _update_wait_start_time(self) -> None:
         """A pipelined request waits only from the previous response on."""
@@ -257,7 +261,7 @@ class HttpConnection(asyncio.Protocol):
 
     def _record_timeout(self) -> None:
         """Call it before each response that has waited, since a response restarts the wait."""
-        if self._router.stalls.has_replicas() and not self._transport.is_closing():
+        if not self._transport.is_closing():
             self._has_timed_out |= self._has_client_timed_out()
 
     def _repeat_request(self, request: Request, future: object) -> None:
@@ -268,13 +272,17 @@ class HttpConnection(asyncio.Protocol):
             self._resume_processing()
 
     def _reject_abandoned_change(self, request: Request) -> bool:
-        """A client that has left may have sent a correction since, also to another replica."""
+        """A client that has left may have sent a correction since, also to another process."""
         if request.method not in (b"POST", b"DELETE") or self._transport.is_closing():
             return False
         request.has_waited |= self._router.stalls.has_delayed_request(request.arrival_time)
         self._update_wait_start_time()
         self._record_timeout()
         request.has_waited |= self._has_timed_out
+        # Posts take effect in the order of `arrival_time`, so it must not include a pause of this
+        # process. It must not precede the real arrival either, which follows any earlier response.
+        kernel_time = self._wait_start_time + INPUT_AGE_RESOLUTION_S
+        request.arrival_time = min(request.arrival_time, kernel_time)
         request.get_client = self._get_client
         client_socket = self._transport.get_extra_info("socket")
         if is_rejected := is_abandoned(client_socket, request.has_waited):

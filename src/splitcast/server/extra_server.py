@@ -110,7 +110,7 @@ class ExtraBackend:
         return self._access_waiter.wait_for_lease()
 
     def has_replicas(self) -> bool:
-        return self.state.has_replicas
+        return True  # the main server accepts posts too
 
     def list_problem_messages(self) -> list[str]:
         return self._problem_messages
@@ -160,7 +160,7 @@ class ExtraServer(ExtraServerInterface):
     async def run_server(self) -> None:
         """Run until the main server kills this process."""
         arguments, channel = self._arguments, self._channel
-        watcher = ConfigurationWatcher(self._hold_requests, max_hold_s=None)
+        watcher = ConfigurationWatcher(self._hold_requests)
         with watcher.watch_files(Path(arguments.directory)):
             connection = socket.socket(fileno=arguments.channel_descriptor)
             await channel.loop.create_unix_connection(lambda: channel, sock=connection)

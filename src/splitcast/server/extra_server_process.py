@@ -139,10 +139,8 @@ class ExtraServerProcess(MainServerInterface):
 
         try:
             # This process may have been paused since the extra server's own check.
-            stalls = self._router.stalls
-            has_waited = stalls.has_delayed_request(request.arrival_time)
-            has_waited |= stalls.has_replicas() and has_timed_out()
-            if client and is_abandoned(client, has_waited):
+            has_waited = self._router.stalls.has_delayed_request(request.arrival_time)
+            if client and is_abandoned(client, has_waited or has_timed_out()):
                 raise AbandonedRequestError
             request.body = request.body and RequestBody.take_over(request.body)
             assert request.queue_time is not None

@@ -60,7 +60,8 @@ class Router:
     ) -> None:
         self.counters = counters
         self.hold: asyncio.Future[None] | None = None  # done once changed tokens have been read
-        self._backend = backend
+        self._hold_waiters: dict[asyncio.Future[None], asyncio.Task[None]] = {}  # by pending hold
+        self._backend, self._timeout_s = backend, job_timeout_s
         self._queues = {
             "server": JobQueue("server", job_timeout_s),
             "main": JobQueue("main server", job_timeout_s, MAX_CONCURRENT_MAIN_REQUESTS),
@@ -109,10 +110,10 @@ class Router:
         try:
             if request.method == b"OPTIONS":
                 return encode_options_response(self._find_methods(request))
-            hold = self._get_pending_hold()
-            if hold and not request.was_held and self._find_endpoint(request).permission:
-                request.was_held = True
-                return Retry(hold)
+            # A request waits for one hold only, so constant changes cannot starve it.
+            hold = request.hold = request.hold or self._get_pending_hold()
+            if hold and not hold.done() and self._find_endpoint(request).permission:
+                return self._wait_for_hold(hold)
             if not self._backend.has_current_access() and self._find_endpoint(request).permission:
                 if future := self._backend.wait_for_access():
                     return Retry(future)
@@ -123,8 +124,10 @@ class Router:
                 return Retry(future)
             if request.grant and not request.grant.take_request():
                 return _delay_response(encode_error_response(request.grant.build_rate_error()))
-            if request.path == b"/v1/forecast" and not hold:
+            if request.path == b"/v1/forecast" and not self._get_pending_hold():
                 self.head_cache.add_request(request, self.get_response_headers(request))
+                if self._get_pending_hold():  # its signal handler has missed the new head
+                    self.head_cache.discard_responses()
             response = self.run_endpoint(request)
             if isinstance(response, Retry) and request.grant:
                 request.grant.return_request()
@@ -166,6 +169,19 @@ class Router:
 
     def _get_pending_hold(self) -> asyncio.Future[None] | None:
         return self.hold if self.hold and not self.hold.done() else None
+
+    def _wait_for_hold(self, hold: asyncio.Future[None]) -> Retry:
+        """Raise 503 once `hold` has lasted for the timeout of a job."""
+        if hold not in self._hold_waiters:
+            self._hold_waiters[hold] = asyncio.create_task(_wait_for_future(hold, self._timeout_s))
+            hold.add_done_callback(self._hold_waiters.pop)
+        if (waiter := self._hold_waiters[hold]).done():
+            message = (
+                "a file in the site's directory has changed, and the tokens have not been read "
+                "again yet, because the disk stalls or the site is overloaded; repeat the request"
+            )
+            raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
+        return Retry(waiter)
 
     def _find_methods(self, request: Request) -> dict[bytes, Endpoint]:
         path = b"/" if request.path.startswith(b"/dashboard/") else request.path
@@ -236,6 +252,10 @@ def _build_access_error() -> HttpError:
         "use another replica, and run `splitcast site doctor` on this one's machine"
     )
     return HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
+
+
+async def _wait_for_future(future: asyncio.Future[None], timeout_s: float) -> None:
+    await asyncio.wait([future], timeout=timeout_s)
 
 
 def _is_compressed(request: Request) -> bool:

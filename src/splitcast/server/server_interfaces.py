@@ -35,7 +35,6 @@ class ServingState(NamedTuple):
     certificate: Certificate | None  # the last valid one, whatever the files hold now
     bucket_rows: BucketRows
     record_path: str  # of the SharedRecord to serve from
-    has_replicas: bool
     main_endpoints: list[Endpoint]  # that the main server answers itself; without their handlers
 
 

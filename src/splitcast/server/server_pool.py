@@ -15,7 +15,6 @@ from splitcast.http.rate_limits import BucketAllocator, BucketRows
 from splitcast.http.server_table import MAX_SERVER_COUNT, ServerTable
 from splitcast.schema.status import SiteStatus
 from splitcast.server.api_server import ApiServer
-from splitcast.server.configuration_watcher import MAX_HOLD_S
 from splitcast.server.extra_server_process import ExtraServerProcess
 from splitcast.server.server_count import (
     MAX_REPLICATING_CONNECTIONS,
@@ -67,6 +66,7 @@ class ServerPool:
         self._policy = ServerCountPolicy(server_count or 1, max_count, bool(server_count))
         self._tasks: dict[int, asyncio.Task[None]] = {}  # by server index
         self._processes: dict[int, ExtraServerProcess] = {}  # the same
+        self.api.router.stalls.has_other_servers = lambda: bool(self._tasks) or site.has_replicas()
         self._ended_counters, self._ended_cpu_s = ApiCounters(), 0.0
         self._state_number = 0
         self._is_stopping, self._check_time = False, 0.0
@@ -123,10 +123,9 @@ class ServerPool:
         return self._buckets.assign_rows(self._site.configuration.settings.named_tokens.values())
 
     async def _fetch_state(self, known_number: int) -> ServingState | None:
-        """Like this process's own requests, those of the caller wait for the disk only briefly."""
+        """The caller accepts no token until this returns, however long the reload takes."""
         site = self._site
-        with suppress(TimeoutError):
-            await asyncio.wait_for(asyncio.shield(site.reload_configuration()), MAX_HOLD_S)
+        await asyncio.shield(site.reload_configuration())
         if known_number == self._state_number:
             return None
         endpoints = [*self._site_endpoints, *self.api.router.file_endpoints]
@@ -139,7 +138,6 @@ class ServerPool:
             self.api.get_certificate(),
             self._buckets.rows,
             f"/proc/{os.getpid()}/fd/{site.source.get_record().descriptor}",
-            site.has_replicas(),
             [dataclasses.replace(each, handler=id, thread="main") for each in endpoints],
         )
 
