@@ -90,7 +90,7 @@ _decode_summary = msgpack.Decoder(Summary).decode
 class Content:
     """Decodes only the summary, so that creating it does not depend on the site's size."""
 
-    __slots__ = ("blocks", "detectors", "parts", "summary")
+    __slots__ = ("__weakref__", "blocks", "detectors", "parts", "summary")
 
     def __init__(self, parts: Parts) -> None:
         self.parts = parts
