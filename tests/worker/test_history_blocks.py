@@ -1,5 +1,6 @@
 """A loaded history equals one that is screened from the store at once, whatever came before."""
 
+import errno
 import gc
 import os
 import random
@@ -304,6 +305,22 @@ def test_restart_rebuilds_only_a_block_with_a_damaged_file(store, built_ids, suf
     built_ids.clear()
     site.loader = site.start_loader()
     assert len(built_ids) == (damage != "none")
+    site.check_history()
+
+
+def test_restart_rebuilds_a_block_whose_file_has_an_unreadable_page(store, built_ids, monkeypatch):
+    site, preadv = Site(store), os.preadv
+    inode = site.list_files()[0].stat().st_ino
+
+    def read_or_fail(descriptor, buffers, offset):
+        if os.fstat(descriptor).st_ino == inode and not built_ids:
+            raise OSError(errno.EIO, "Input/output error")
+        return preadv(descriptor, buffers, offset)
+
+    monkeypatch.setattr(os, "preadv", read_or_fail)
+    built_ids.clear()
+    site.loader = site.start_loader()
+    assert len(built_ids) == 1
     site.check_history()
 
 

@@ -1,8 +1,10 @@
 import dataclasses
+import gc
 import json
 import logging
 import shutil
 import threading
+import weakref
 from contextlib import ExitStack, closing
 from datetime import UTC, datetime, timedelta
 from unittest.mock import MagicMock, patch
@@ -220,7 +222,7 @@ def test_steps_continue_while_the_history_of_a_new_manifest_loads(
         previous, manifest=replace(previous.manifest, parameters=parameters)
     )
     worker = MagicMock(_runtime=runtime, _failures={}, _retry_time=0.0)
-    worker._channel.call_method.return_value, worker._backend.configuration = changed, previous
+    worker._channel.call_method.return_value, worker._backend.configuration = (1, changed), previous
     monkeypatch.setattr(HistoryLoader, "load_changes", lambda _: may_load.wait(30))
     monkeypatch.setattr("splitcast.worker.worker.request_maintenance", lambda: None)
     step = runtime.engine.checkpoint.step
@@ -333,13 +335,28 @@ def test_post_may_use_qualified_and_added_ids_before_the_new_history_has_loaded(
     parser = RequestParser(lambda request: None)
     parser.feed_data(encode_post("".join(["timestamp,detector_id,flow\n", *rows]).encode()))
     with ExitStack() as stack:
-        runtime, worker = open_runtime(stack, previous), MagicMock(_post_configuration_number=0)
-        worker._backend = WorkerBackend(previous, MagicMock(), runtime, runtime._readings)
+        runtime, worker = open_runtime(stack, previous), MagicMock()
+        worker._backend = WorkerBackend(previous, worker._channel, runtime, runtime._readings)
         worker._channel.call_method.return_value = 1, changed
         response = Worker.answer_request(worker, parser.requests[0], 1)
         [block] = runtime._readings.read_blocks(0)
     assert json.loads(response.partition(b"\r\n\r\n")[2])["accepted"] == 3
     assert set(block.detector_ids) == set(detector_ids)
+
+
+def test_election_frees_the_previous_engine(tmp_path):
+    configuration = create_configurations(tmp_path)[0]
+    with ExitStack() as stack:
+        runtime = open_runtime(stack, configuration)
+        gc.disable()  # a steady worker causes no full collection
+        stack.callback(gc.enable)
+        for epoch in (1, 2):
+            model = weakref.ref(runtime.engine.model)
+            runtime.stop_training()
+            runtime.start_training(configuration, runtime._checkpoints, epoch)
+        runtime.stop_training()
+        runtime.free_replaced_engine()
+        assert model() is None
 
 
 def test_manifest_digest_is_computed_once_per_published_manifest(configurations):
@@ -357,7 +374,7 @@ def test_manifest_digest_is_computed_once_per_published_manifest(configurations)
 def test_trainer_renews_and_publishes_before_it_prepares_a_new_manifest(configurations, is_trainer):
     previous, worker = configurations[0], MagicMock(_failures={}, _retry_time=0.0)
     changed = dataclasses.replace(previous, manifest=replace(previous.manifest, revision=9))
-    worker._channel.call_method.return_value, worker._backend.configuration = changed, previous
+    worker._channel.call_method.return_value, worker._backend.configuration = (1, changed), previous
     worker._backend.role.is_trainer = is_trainer
     worker._renew_forecast = lambda: Worker._renew_forecast(worker)
     worker._runtime.prepare_history.return_value.done.return_value = False

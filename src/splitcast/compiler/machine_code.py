@@ -15,7 +15,6 @@ import sys
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from functools import cache
 from pathlib import Path
 
 import xxhash
@@ -31,13 +30,26 @@ LOCK_TIMEOUT_S, POLL_PERIOD_S = 10.0, 0.05  # the site that holds the lock may b
 _PROTOTYPE = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_int64, ctypes.c_void_p)
 _DATA_OFFSET = object.__basicsize__  # of an ndarray's data pointer, which NumPy's ABI fixes
 
-_mappings: list[mmap.mmap] = []
+_EntryPoint = Callable[[int, int, int], None]
+
+_loaded: dict[Target, tuple[mmap.mmap, _EntryPoint]] = {}
 
 
-@cache
-def load_entry_point(target: Target) -> Callable[[int, int, int], None]:
-    code = read_machine_code(target)
-    _mappings.append(memory := mmap.mmap(-1, len(code), mmap.MAP_PRIVATE))
+def load_entry_point(
+    target: Target, read_code: Callable[[Target], bytes] | None = None
+) -> _EntryPoint:
+    """Only the first call for `target` needs its code. `read_code` replaces `read_machine_code`."""
+    if target not in _loaded:
+        _loaded.setdefault(target, _map_code((read_code or read_machine_code)(target)))
+    return _loaded[target][1]
+
+
+def get_loaded_code(target: Target) -> bytes:
+    return _loaded[target][0][:]
+
+
+def _map_code(code: bytes) -> tuple[mmap.mmap, _EntryPoint]:
+    memory = mmap.mmap(-1, len(code), mmap.MAP_PRIVATE)
     memory.write(code)
     address = ctypes.addressof(ctypes.c_char.from_buffer(memory))
     protect = ctypes.CDLL(None, use_errno=True).mprotect
@@ -46,7 +58,7 @@ def load_entry_point(target: Target) -> Callable[[int, int, int], None]:
             f"cannot make the model's machine code executable ({os.strerror(ctypes.get_errno())});"
             " turn off systemd's MemoryDenyWriteExecute for splitcast, or allow SELinux's execmem"
         )
-    return _PROTOTYPE(address)
+    return memory, _PROTOTYPE(address)
 
 
 def read_machine_code(target: Target) -> bytes:

@@ -78,8 +78,10 @@ class History:
         self._columns = {detector_id: index for index, detector_id in enumerate(detector_ids)}
         self.aliases = aliases or {}
         self._columns |= {alias: self._columns[key] for alias, key in self.aliases.items()}
-        nearby = find_nearby_detectors(detector_ids, links)
-        self._readings = ScreenedReadings(parameters, self.grid, nearby)
+        # The screening may still have other links and periods: see `screen_pending_context`.
+        self.nearby: Integers = find_nearby_detectors(detector_ids, links)
+        self._periods: frozenset[Period] = frozenset()
+        self._readings = ScreenedReadings(parameters, self.grid, self.nearby)
         self._health: tuple[object, FeedHealth] | None = None
         self._write_lock = threading.RLock()
         self._copy_lock = threading.RLock()  # taken before _write_lock
@@ -94,11 +96,6 @@ class History:
     def complete_timestamp(self) -> int | None:
         """That of a site that has only this block, as in `SiteHistory`."""
         return self.latest_timestamp
-
-    @property
-    def nearby(self) -> Integers:
-        """The result of `find_nearby_detectors` for the current links."""
-        return self._readings.screener.nearby
 
     def add_readings(self, block: ReadingBlock) -> None:
         """Merge block. NaN values, unknown detectors and rows before the window are ignored."""
@@ -201,7 +198,7 @@ class History:
         rows, values = self._align_block(block)
         interval_s = self.grid.interval_s
         span = range(-(-times.start // interval_s), -(-times.stop // interval_s))
-        if span:
+        if span and (deferred := self.deferred) and span.stop > deferred.rows.start:
             self._end_deferral()
         if not span and (deferred := self.deferred):
             is_changed, has_extra = deferred.compare_rows(self._readings, rows, values), False
@@ -212,44 +209,63 @@ class History:
 
     def set_annotations(self, annotations: Sequence[Annotation]) -> None:
         """Replace the operator's annotations, and screen the affected readings again."""
+        self.declare_annotations(annotations)
+        self.screen_pending_context()
+
+    def declare_annotations(self, annotations: Sequence[Annotation]) -> None:
+        """Like set_annotations, but those that start over a day ago only become pending."""
         periods, exclusions = resolve_annotations(annotations, self._columns, self.grid.interval_s)
-        if (periods, exclusions) == (self._readings.screener.periods, self.exclusions):
-            self.annotations = annotations  # without waiting for a copy
-            return
-        with self._copy_lock:
-            self.annotations = annotations
-            self.needs_reload |= self._has_input and exclusions != self.exclusions
-            self.exclusions = exclusions
-            if periods != self._readings.screener.periods:
-                self._update_copy(lambda readings: readings.set_periods(periods))
+        self.annotations = annotations
+        if (periods, exclusions) != (self._periods, self.exclusions):
+            with self._write_lock:
+                self.needs_reload |= self._has_input and exclusions != self.exclusions
+                self._periods, self.exclusions = periods, exclusions
+                if self._set_recent_periods(self._readings):
+                    self._publish_changes()
+
+    def find_pending_row(self) -> int | None:
+        """Return the first row whose screening lacks a change of the annotations or of `nearby`."""
+        screener = self._readings.screener
+        if not np.array_equal(self.nearby, screener.nearby):
+            return 0
+        return min((item.first_row for item in self._periods ^ screener.periods), default=None)
+
+    def screen_pending_context(self) -> None:
+        """Screen a copy with the current annotations and `nearby`, if either is pending."""
+
+        def set_context(readings: ScreenedReadings) -> None:
+            readings.set_periods(self._periods)
+            readings.set_nearby(self.nearby)
+
+        if self.find_pending_row() is not None:
+            self._update_copy(set_context)
 
     def set_links(self, links: Iterable[Link]) -> None:
         """Replace the road graph, and screen the window again if this block's part differs."""
         self.set_nearby(find_nearby_detectors(self.detector_ids, links))
 
     def set_nearby(self, nearby: Integers) -> None:
-        if not np.array_equal(nearby, self.nearby):
-            self._update_copy(lambda readings: readings.set_nearby(nearby))
+        self.nearby = nearby
+        self.screen_pending_context()
 
     def create_empty_copy(self) -> "History":
         """Return a history without readings, with the same detectors, links and annotations."""
         other = History(self.parameters, self.detector_ids, (), self.aliases)
+        other.nearby = self.nearby
         other._readings.set_nearby(self.nearby)
         other.set_annotations(self.annotations)
         return other
 
     def replace_state(self, other: "History") -> None:
-        """Take over the readings of other. The annotations and links stay."""
-        with self._copy_lock:
-            other._readings.set_periods(self._readings.screener.periods)
-            other._readings.set_nearby(self.nearby)
+        """Take over the readings of other. The annotations and links stay, but may be pending."""
+        with self._copy_lock, self._write_lock:
+            self._set_recent_periods(other._readings)
             other._readings.update_means()
-            with self._write_lock:
-                self._readings, self._has_input = other._readings, other._has_input
-                self.deferred = None
-                self.needs_reload = self._has_input and other.exclusions != self.exclusions
-                self.is_loaded = self._readings.has_past_change = True
-                self._publish_changes()
+            self._readings, self._has_input = other._readings, other._has_input
+            self.deferred = None
+            self.needs_reload = self._has_input and other.exclusions != self.exclusions
+            self.is_loaded = self._readings.has_past_change = True
+            self._publish_changes()
 
     def save_readings(self) -> None:
         """Let the owner replace the readings by a mapping of a file, which frees their memory."""
@@ -503,6 +519,14 @@ class History:
             self._next_deferred = None
             self._health = None  # which would keep replaced readings in memory
 
+    def _set_recent_periods(self, readings: ScreenedReadings) -> bool:
+        """Give readings the changed periods of its last day. Return whether there are any."""
+        periods = readings.screener.periods
+        first_row = readings.targets.latest_row - DAY_S // self.grid.interval_s
+        if changed := {item for item in periods ^ self._periods if item.first_row >= first_row}:
+            readings.set_periods(periods ^ changed)
+        return bool(changed)
+
     def _defer_readings(self, block: ReadingBlock) -> bool:
         """Return whether block is now deferred. The caller holds the write lock."""
         if sum([array.size for array in block.values.values()]) > MAX_DEFERRED_VALUE_COUNT:
@@ -553,6 +577,7 @@ class History:
                 with self._write_lock:
                     for rows, values in self._concurrent_writes:
                         readings.write_rows(rows, values)
+                    self._set_recent_periods(readings)
                     readings.update_means()
                     self._readings = readings
                     self._publish_changes()

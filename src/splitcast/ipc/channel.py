@@ -10,7 +10,7 @@ import logging
 import pickle
 from collections import deque
 from collections.abc import Awaitable, Callable
-from concurrent.futures import Executor
+from concurrent.futures import Executor, Future
 from functools import partial
 from itertools import count
 from typing import Any, Concatenate, ParamSpec, TypeVar, cast, overload
@@ -150,7 +150,7 @@ class Channel(asyncio.Protocol):
             if (target := self._targets.get(class_name)) is None:
                 raise WorkerUnavailableError  # it is still starting
             call = partial(getattr(target, name), *args, **kwargs)
-            result = self.loop.run_in_executor(self._executor, call) if self._executor else call()
+            result = self._submit_call(self._executor, call) if self._executor else call()
         except Exception as error:
             result = error
         if inspect.isawaitable(result):
@@ -159,6 +159,24 @@ class Channel(asyncio.Protocol):
             future.add_done_callback(partial(self._finish_call, call_id, self._transport))
         else:
             self._send_reply(call_id, result)
+
+    def _submit_call(self, executor: Executor, call: Callable[[], object]) -> asyncio.Future[Any]:
+        """An executor that cannot start a thread raises an error, but keeps the call queued."""
+        future: Future[object] = Future()
+
+        def run_unless_cancelled() -> None:
+            if future.set_running_or_notify_cancel():
+                try:
+                    future.set_result(call())
+                except Exception as error:
+                    future.set_exception(error)
+
+        try:
+            executor.submit(run_unless_cancelled)
+        except RuntimeError:
+            if future.cancel():  # otherwise an existing thread has taken it
+                raise
+        return asyncio.wrap_future(future, loop=self.loop)
 
     def _finish_call(self, call_id: int, transport: object, future: asyncio.Future[Any]) -> None:
         self._running_calls.remove(future)

@@ -7,6 +7,7 @@ interface. The calls of a replica are declared by the classes of the package `re
 from collections.abc import Mapping
 from typing import NamedTuple, Protocol
 
+from splitcast.compiler.loops import Target
 from splitcast.errors import SplitcastError
 from splitcast.http.request_parser import Request
 from splitcast.settings.site_configuration import SiteConfiguration
@@ -26,9 +27,15 @@ class WorkerArguments(NamedTuple):
 class ServerInterface(Protocol):
     """The calls that a worker makes in its server."""
 
-    def get_configuration(self) -> SiteConfiguration: ...
+    def get_configuration(self) -> tuple[int, SiteConfiguration]:
+        """Return it with a number that each change raises."""
 
     async def get_post_configuration(self) -> tuple[int, SiteConfiguration]: ...
+
+    async def reload_files(self) -> int:
+        """Apply every confirmed change of the files, and return the configuration's number."""
+
+    def get_machine_code(self, target: Target) -> bytes: ...
 
     def get_store_ids(self) -> list[tuple[int, int]] | None: ...
 

@@ -5,6 +5,8 @@ import logging
 import time
 from collections.abc import Awaitable, Callable, Hashable
 
+from splitcast.compiler.loops import Target
+from splitcast.compiler.machine_code import get_loaded_code
 from splitcast.errors import (
     InputError,
     OutdatedSiteError,
@@ -156,14 +158,27 @@ class SiteServer(ServerInterface):
     def get_worker_silence_s(self) -> float:
         return self._reader.get_silence_s()
 
-    def get_configuration(self) -> SiteConfiguration:
+    def get_configuration(self) -> tuple[int, SiteConfiguration]:
         self._worker_configuration = self.configuration
-        return self.configuration
+        return self._configuration_number, self.configuration
 
     async def get_post_configuration(self) -> tuple[int, SiteConfiguration]:
         """A post that follows a change of the detectors waits until that has been parsed."""
         await self.wait_for_deferred_reads(MAX_POST_DELAY_S)
         return self._configuration_number, self.configuration
+
+    async def reload_files(self) -> int:
+        async def reload_configuration() -> bytes:
+            await self.reload_configuration()
+            return b""
+
+        # A replica first writes the committed documents to its files, as it does for a request.
+        await self.source.run_request(Request(), reload_configuration)
+        await self.wait_for_deferred_reads()
+        return self._configuration_number
+
+    def get_machine_code(self, target: Target) -> bytes:
+        return get_loaded_code(target)
 
     def get_store_ids(self) -> list[tuple[int, int]] | None:
         """Return the files that a new worker must find. A replica's stores may be replaced."""

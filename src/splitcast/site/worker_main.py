@@ -13,6 +13,8 @@ from typing import NoReturn
 import uvloop
 from setproctitle import setproctitle
 
+from splitcast.compiler.loops import list_supported_targets
+from splitcast.compiler.machine_code import load_entry_point
 from splitcast.errors import CorruptStoreError, SplitcastError, StoreRemovedError
 from splitcast.ipc.channel import Channel
 from splitcast.ipc.interfaces import ServerInterface, WorkerArguments
@@ -73,7 +75,10 @@ def _read_store_ids(state_directory: Path) -> list[tuple[int, int]]:
 
 
 def _run_worker(channel: Channel, arguments: WorkerArguments) -> None:
-    configuration = channel.call_method(ServerInterface.get_configuration)
+    # A new interpreter would otherwise wait for LLVM's process, which looks like a hung worker.
+    read_code = partial(channel.call_method, ServerInterface.get_machine_code)
+    load_entry_point(list_supported_targets()[0], read_code)
+    _, configuration = channel.call_method(ServerInterface.get_configuration)
     publication_record = SharedRecord(arguments.publication_descriptor)
     lease_record = SharedRecord(arguments.lease_descriptor)
     store_ids = channel.call_method(ServerInterface.get_store_ids)

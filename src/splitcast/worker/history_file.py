@@ -285,11 +285,19 @@ def _map_readings(file: io.FileIO, index: _Index, grid: TimeGrid) -> ScreenedRea
 
 
 def _verify_extents(file: io.FileIO, extents: list[_Extent]) -> bool:
-    if os.fstat(file.fileno()).st_size < max((x.offset + x.size for x in extents), default=1):
+    """It uses no mapping, in which an unreadable page would end the process with SIGBUS."""
+    buffer = memoryview(bytearray(COMPARED_SIZE))
+    try:
+        for extent in {*extents}:
+            digest, end = xxhash.xxh3_128(), extent.offset + extent.size
+            for offset in range(extent.offset, end, COMPARED_SIZE):
+                count = os.preadv(file.fileno(), [buffer[: end - offset]], offset)
+                digest.update(buffer[:count])
+            if digest.digest() != extent.digest:
+                return False
+        return os.fstat(file.fileno()).st_size > 0  # mmap rejects an empty file
+    except OSError:
         return False
-    # A mapping of its own, so that the verified pages do not stay in the resident set.
-    with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as memory, memoryview(memory) as view:
-        return all(_compute_digest(view[x.offset : x.offset + x.size]) == x.digest for x in extents)
 
 
 def _write_other_arrays(

@@ -67,6 +67,7 @@ class Maintenance:
                 with report_failure(failures, READING_STORE_FAILED), self._request_repair():
                     self._run_pass()
                 after_pass()
+                self._runtime.free_replaced_engine()
                 if (now := time.monotonic()) >= self._release_time:
                     self._release_time = now + MEMORY_RELEASE_PERIOD_S
                     release_free_memory()

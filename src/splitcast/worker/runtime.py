@@ -1,6 +1,7 @@
 """Connects the engine to the stores and the network, and applies changed settings to them."""
 
 import dataclasses
+import gc
 import logging
 import socket
 import time
@@ -82,6 +83,7 @@ class SiteRuntime:
         self._serving_loader = self.loader = create_history_loader(configuration, self._readings)
         self.loader.start_reading_files()  # which mostly needs no GIL, unlike the engine's start
         self._cleaned_loader: HistoryLoader | None = None
+        self._has_replaced_engine = False  # that `free_replaced_engine` has not freed
         self.detector_flags: dict[str, list[str]] = {}  # of a recently served forecast
         self.writing_thread_ids: set[int] = set()  # which are storing or loading readings
         self.commit_cpu_wait_s = 0.0  # the part of the commits' time that is not the disk's
@@ -109,6 +111,7 @@ class SiteRuntime:
         """Continue from the last step in `steps`, with a new incarnation and an empty bucket."""
         self._checkpoints, self._serving_loader = steps, self.loader
         self.engine = self._create_engine(configuration, epoch)
+        self._has_replaced_engine = True
         listener = open_listener(configuration.settings)
         self.network = PeerNetwork(self.engine.exchange, listener, configuration)
 
@@ -116,6 +119,15 @@ class SiteRuntime:
         network, self.network = self.network, None
         if network:
             network.close()
+
+    def free_replaced_engine(self) -> None:
+        """An engine has reference cycles, and a worker rarely runs a full garbage collection.
+
+        That holds the GIL for up to 0.2 s, so it waits for the new engine's first forecast.
+        """
+        if self._has_replaced_engine and (self.engine.publisher.snapshot or not self.network):
+            self._has_replaced_engine = False
+            gc.collect()
 
     def reconfigure_peers(self, configuration: SiteConfiguration) -> None:
         if self.network:

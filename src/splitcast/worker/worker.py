@@ -2,7 +2,6 @@
 
 import math
 import os
-import threading
 from contextlib import suppress
 
 from splitcast.compiler.program_cache import ProgramCache
@@ -52,9 +51,8 @@ class Worker(WorkerInterface):
     ) -> None:
         self._has_new_configuration = False
         self._retry_time = math.inf  # of a configuration that could not be applied
-        self._settings_version = self._post_configuration_number = 0
+        self._settings_version = 0
         self._settings_path = os.fsencode(configuration.directory / SETTINGS_FILE)
-        self._post_configuration_lock = threading.Lock()
         self._channel = channel
         self._program_cache = ProgramCache(configuration.directory)
         self._lease_record, self._start_replica = lease_record, start_replica
@@ -72,7 +70,7 @@ class Worker(WorkerInterface):
         self._sources = SourceSupervisor(
             SourceHost(
                 self._backend.reading_service,
-                lambda: self._backend.configuration,
+                lambda: self._backend.post_configuration,
                 lambda: self._backend.role is None or self._backend.role.is_elected,
                 self._store_pull,
                 lambda: self._publisher.expire_status(),
@@ -97,11 +95,7 @@ class Worker(WorkerInterface):
         """`configuration_number` counts the changes of the server's configuration."""
         if self._backend.role is None:
             self._fence.wait_for_neighbors()
-        with self._post_configuration_lock:
-            if configuration_number > self._post_configuration_number:
-                self._post_configuration_number, self._backend.post_configuration = (
-                    self._channel.call_method(ServerInterface.get_post_configuration)
-                )
+        self._backend.fetch_post_configuration(configuration_number)
         return self._backend.answer_request(request)
 
     def request_reconfiguration(self) -> None:
@@ -125,6 +119,11 @@ class Worker(WorkerInterface):
     def _finish_maintenance_pass(self) -> None:
         self._publisher.expire_status()
         self._program_cache.save_new_programs()
+
+    def _reload_post_configuration(self) -> None:
+        """Wait until `post_configuration` has every change of the files that is confirmed."""
+        number = self._channel.call_method(ServerInterface.reload_files)
+        self._backend.fetch_post_configuration(number)
 
     def _store_pull(self, source: str, message: StoreSubmission) -> None:
         backend = self._backend
@@ -153,7 +152,8 @@ class Worker(WorkerInterface):
         if not self._has_new_configuration and read_monotonic() < self._retry_time:
             return
         self._has_new_configuration, self._retry_time = False, math.inf
-        configuration = self._channel.call_method(ServerInterface.get_configuration)
+        number, configuration = self._channel.call_method(ServerInterface.get_configuration)
+        self._backend.offer_post_configuration(number, configuration)
         with report_failure(self._failures, CONFIGURATION_REJECTED):
             if self._backend.role is None and read_replica_settings(configuration.directory):
                 self._become_replica()

@@ -16,6 +16,7 @@ from splitcast.history.site_history import SiteHistory
 from splitcast.http.request_parser import Request
 from splitcast.ingest.service import ReadingService
 from splitcast.ipc.channel import Channel
+from splitcast.ipc.interfaces import ServerInterface
 from splitcast.schema.readings import ReadingBlock, resolve_aliases
 from splitcast.settings.annotations import ANNOTATIONS_FILE
 from splitcast.settings.site_configuration import SiteConfiguration
@@ -52,7 +53,10 @@ class WorkerBackend:
         runtime: SiteRuntime,
         readings: ReadingStore,
     ) -> None:
-        self.configuration = self.post_configuration = configuration
+        self.configuration = configuration  # the engine's, which changes once its history is loaded
+        self.post_configuration = configuration  # the newest one, for posts and pulled sources
+        self._offered_number = self._fetched_number = 0  # of the server's configurations
+        self._offer_lock, self._fetch_lock = threading.Lock(), threading.Lock()
         self._channel, self._runtime, self._readings = channel, runtime, readings
         self.role: StepRole | None = None  # None without replicas
         self._local_writer = LocalCommandWriter(configuration.directory, readings)
@@ -75,6 +79,20 @@ class WorkerBackend:
         self.reading_service = ReadingService(
             readings, self.apply_operation, self.preview_operation, observer
         )
+
+    def offer_post_configuration(self, number: int, configuration: SiteConfiguration) -> None:
+        """Use the server's `configuration` unless one with a higher `number` is known."""
+        with self._offer_lock:
+            if number >= self._offered_number:
+                self._offered_number, self.post_configuration = number, configuration
+
+    def fetch_post_configuration(self, min_number: int) -> None:
+        """Unlike an offered configuration, a fetched one has waited for the server's parser."""
+        with self._fetch_lock:
+            if min_number > self._fetched_number:
+                result = self._channel.call_method(ServerInterface.get_post_configuration)
+                self.offer_post_configuration(*result)
+                self._fetched_number = result[0]
 
     def answer_request(self, request: Request) -> bytes:
         if self.role and request.method in (b"GET", b"HEAD"):
@@ -182,7 +200,8 @@ class WorkerBackend:
             *(item.block.detector_ids for item in operation.parts)
         )
         aliases = self.post_configuration.detector_aliases.items()
-        return replace(operation, aliases={alias: key for alias, key in aliases if key in ids})
+        own_aliases = {alias: key for alias, key in aliases if key in ids}
+        return replace(operation, aliases=own_aliases | operation.aliases)
 
 
 def request_maintenance() -> None:
