@@ -3,7 +3,16 @@ groups:
   - name: splitcast-forecasts
     rules:
       - alert: CongestionExpected
-        expr: splitcast_congestion_probability{horizon_min="30"} >= 0.6
+        # Traffic that stands still has no speed, and so no probability. It has the flag `closed`,
+        # which a declared closure has too, together with `planned` and without `undeclared`.
+        expr: >-
+          splitcast_congestion_probability{horizon_min="30"} >= 0.6
+          or label_replace(
+            max without (flag) (
+              splitcast_detector_flag{flag="closed"}
+              unless ignoring (flag) splitcast_detector_flag{flag="planned"}
+              or splitcast_detector_flag{flag="undeclared"}
+            ), "horizon_min", "30", "", "")
         for: 2m
         labels: {severity: traffic}
         annotations:
@@ -12,7 +21,8 @@ groups:
         expr: >-
           splitcast_route_travel_time_seconds{horizon_min="30"}
           > 1.5 * quantile_over_time(0.15, splitcast_route_travel_time_seconds{horizon_min="30"}[7d])
+          or splitcast_route_travel_time_seconds{horizon_min="30"} == +Inf
         for: 2m
         labels: {severity: traffic}
         annotations:
-          summary: "Route {{ $labels.route }} takes {{ $value | humanizeDuration }} in 30 minutes, over 1.5 times its free-flow time."
+          summary: "Route {{ $labels.route }} {{ if gt $value 1e9 }}is closed or stands still in 30 minutes{{ else }}takes {{ $value | humanizeDuration }} in 30 minutes, over 1.5 times its free-flow time{{ end }}."

@@ -7,7 +7,7 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -95,6 +95,26 @@ def test_a_post_is_not_repeated_after_its_client_has_left(server, monkeypatch):
         server.response_delay_s = 1
         assert status_code.result() == 200
         assert server.paths == ["/v1/readings?abandoned", "/v1/readings", "/v1/readings"]
+
+
+def test_unread_large_responses_block_no_other_forecast(server, monkeypatch):
+    def answer_request(handler, answer=DelayingHandler.do_GET):
+        if "large" not in handler.path:
+            return answer(handler)
+        handler.send_response_only(200)
+        handler.send_header("Content-Length", str(2**30))
+        handler.end_headers()
+        while True:
+            handler.wfile.write(bytes(2**16))
+
+    monkeypatch.setattr(DelayingHandler, "do_GET", answer_request)
+    with run_haproxy([server.address] * 3, server.ca_file) as address, ExitStack() as stack:
+        wait_until(lambda: get_status_code(address, "/readyz") == 200)
+        for _ in range(30):
+            client = stack.enter_context(socket.create_connection(address.split(":"), 60))
+            client.sendall(b"GET /v1/forecast?large HTTP/1.1\r\nHost: a\r\n\r\n")
+            assert client.recv(12) == b"HTTP/1.0 200"
+        assert get_status_code(address, "/v1/forecast?detectors=a") == 200
 
 
 ABORTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="SY3: it looks like a close")

@@ -1,4 +1,5 @@
 import re
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -17,6 +18,7 @@ from tests.support.api import (
     build_forecast,
     create_server,
 )
+from tests.support.archive import ArchivingSite
 from tests.support.browser import open_page
 from tests.support.cluster import wait_until
 from tests.support.dashboard import MARKUP, ORIGIN, hover_chart, prepare_site
@@ -226,3 +228,33 @@ def test_text_colors_have_enough_contrast():
                     compute_luminance(colors[key]) for key in (text, background)
                 )
                 assert lighter / darker >= 4.5, (text, background)
+
+
+def test_chart_draws_no_line_across_times_without_values(api, page):
+    """Readings go on during the gap of the forecasts, and forecasts during that of the readings."""
+    url, site = prepare_site(api), ArchivingSite(api.backend.configuration, api.backend.history)
+    site.add_readings(ORIGIN, np.full(90, 18))
+    site.add_readings(ORIGIN + 140 * 60, np.full(10, 18))
+    for minute in range(60, 150):
+        site.record_forecast(ORIGIN + 60 * minute, 40, write=minute == 149)
+    site.recorder.close_store()
+    api.backend.status.origin = origin = ORIGIN + 150 * 60
+    api.backend.forecast = replace(api.backend.forecast, origin=origin)
+    page.goto(f"{url}#token={OPERATOR_TOKEN}")
+    expect(page.locator(".u-over")).to_be_attached()
+    page.evaluate("""() => {
+        const { join } = uPlot;
+        uPlot.join = (...tables) => (window.chartData = join(...tables));
+    }""")
+    # uPlot interrupts a line at null, and continues it across undefined.
+    count_drawn_times = """([column, start, end]) => window.chartData?.[0].filter(
+        (time, index) => time > start && time < end && chartData[column][index] !== null).length"""
+
+    def count_times(column, start_min, end_min):
+        bounds = [ORIGIN + 60 * minute for minute in (start_min, end_min)]
+        return page.evaluate(count_drawn_times, [column, *bounds])
+
+    measured, forecast, upper = 6, 7, 1
+    wait_until(lambda: count_times(measured, 20, 70))
+    assert [count_times(column, 20, 70) for column in (forecast, upper)] == [0, 0]
+    assert count_times(forecast, 100, 135) > count_times(measured, 100, 135) == 0

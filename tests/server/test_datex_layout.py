@@ -51,6 +51,13 @@ def test_values_have_the_units_and_periods_of_the_standard(api):
     ]
 
 
+def test_each_value_has_the_flags_of_its_detector(api):
+    assert list_texts(request_document(api), "flags") == ["stuck"] * 3
+    api.backend.forecast = build_forecast(detector_flags={"undecided": ["a"], "stuck": ["a"]})
+    quantities = request_document(api, "&detectors=a,b&horizons=15").iter("{*}physicalQuantity")
+    assert [list_texts(element, "flags") for element in quantities] == [["stuck undecided"], []]
+
+
 def test_new_origin_moves_the_periods_of_unchanged_values(api):
     first = request_document(api)
     api.backend.forecast = build_forecast(origin=api.backend.forecast.origin + 60)

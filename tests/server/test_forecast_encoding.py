@@ -293,3 +293,22 @@ def test_scattered_change_renders_only_its_detectors(monkeypatch):
     forecast = dataclasses.replace(forecast, values=values)
     assert encode_document("", forecast, encoder) == encode_document("", forecast)
     assert sorted(rendered_rows) == sorted(changed_rows)
+
+
+@pytest.mark.parametrize("format_name", ["json", "csv", "geojson", "datex2"])
+def test_temporary_layout_gives_the_response_of_a_cached_one(format_name):
+    generator, encoder = np.random.default_rng(0), Encoder()
+    forecast = build_block_forecast(generator, 300, block_size=20)
+    for _ in range(40):
+        forecast = change_forecast(generator, forecast)
+        ids = ",".join(generator.choice(forecast.detector_ids, generator.choice([1, 30, 900])))
+        options = generator.choice(["", "include=typical,speed", "horizons=60,15"])
+        query = generator.choice([f"detectors={ids}&", ""]) + f"format={format_name}&{options}"
+        detectors, variant = parse_forecast_query(query.encode())
+        expected = encoder.encode_response(forecast, detectors, variant)
+        selection = encoder.encoder.select_detectors(detectors)
+        encoder.encoder._site_responses.clear()
+        response = encoder.encoder.encode_response(selection, variant, is_temporary=True)
+        if not isinstance(response, bytes):
+            response = response.head + b"".join(response.chunks)
+        assert response == expected

@@ -6,8 +6,7 @@ import select
 import numpy as np
 import pytest
 
-from splitcast.http import large_response
-from splitcast.server import forecast_endpoint
+from splitcast.http import large_response, time_slices
 from splitcast.server.forecast_formats import ResponseLayout
 from tests.support.api import build_forecast, build_large_forecast, encode_request
 from tests.support.cluster import wait_until
@@ -16,7 +15,7 @@ from tests.support.forecasts import build_block_forecast, change_forecast
 
 @pytest.fixture
 def large_api(start_api, https, monkeypatch):
-    monkeypatch.setattr(forecast_endpoint, "RENDERING_SLICE_S", 0)
+    monkeypatch.setattr(time_slices, "MIN_SLICE_S", 0)
     api = start_api(https, max_buffered_bytes=300_000)
     api.backend.forecast = build_block_forecast(np.random.default_rng(0), 5000)
     return api

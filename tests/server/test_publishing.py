@@ -105,7 +105,7 @@ def test_streams_resume_from_a_hold_without_a_timer(monkeypatch):
             await asyncio.sleep(0)
         return [*counts, min(stream.write_due_event.call_count, 1)]
 
-    monkeypatch.setattr("splitcast.server.forecast_stream.SLICE_S", 60.0)
+    monkeypatch.setattr("splitcast.http.time_slices.MIN_SLICE_S", 60.0)
     assert asyncio.run(count_visits()) == [0, 1]
 
 
@@ -309,7 +309,7 @@ def test_an_outage_does_not_start_the_minimum_interval(api):
 
 
 def test_streams_of_a_token_share_its_rate_round_robin(api, rate_clock, monkeypatch):
-    monkeypatch.setattr("splitcast.server.forecast_stream.SLICE_S", 60.0)
+    monkeypatch.setattr("splitcast.http.time_slices.MIN_SLICE_S", 60.0)
     sockets = {client.socket: client for client in open_partner_streams(api, 4)}
     served_sockets = set()
     for step in range(101, 105):

@@ -55,6 +55,25 @@ def publish_routes(api, speed=72, congestion=0.0):
     )
 
 
+def publish_closure(api, flags, flows, target="flow"):
+    """The short segment a has `flags`, and no speed at the horizons at which it has no flow."""
+    publish_routes(api, speed=36)
+    forecast = api.backend.forecast
+    values, speed = forecast.values.copy(), forecast.speed.copy()
+    values[0], speed[0] = flows, np.where(flows, 18, np.nan)
+    congestion = 0 * speed
+    values = speed if target == "speed" else values
+    api.backend.forecast = replace(
+        forecast,
+        target=target,
+        values=values,
+        upper=values + 9 * ("planned" not in flags or "undeclared" in flags),
+        speed=speed,
+        congestion=congestion,
+        detector_flags={flag: ["a"] for flag in flags},
+    )
+
+
 def scrape_samples(api, path="/metrics/forecasts"):
     text = api.send_request(encode_request(path)).body.decode()
     return [sample for family in text_string_to_metric_families(text) for sample in family.samples]
@@ -93,6 +112,66 @@ def test_route_has_the_tags_of_the_forecast(api):
     api.backend.forecast = None
     for path in ("/v1/routes/retired", "/v1/routes", "/metrics/forecasts"):
         assert api.send_request(encode_request(path)).status == 503
+
+
+@pytest.mark.parametrize("target", ["flow", "speed"])
+@pytest.mark.parametrize(
+    ("flags", "flows", "expected_seconds"),
+    [
+        (["closed"], [0, 0, 0], [None] * 3),
+        (["closed", "planned", "undeclared"], [0, 0, 0], [None] * 3),
+        (["planned"], [5, 5, 0], [700, 700, None]),
+        (["closed", "planned"], [0, 5, 5], [None, 700, 700]),
+    ],
+)
+def test_route_is_closed_at_the_horizons_of_its_closure(
+    api, flags, flows, expected_seconds, target
+):
+    publish_closure(api, flags, flows, target)
+    route = api.send_request(encode_request(f"/v1/routes/{quote(ROUTE_ID)}")).parse_json()
+    assert route["travel_time_s"] == expected_seconds
+    assert (
+        route["closed"] == [x is None for x in expected_seconds] == [not x for x in route["upper"]]
+    )
+    assert (route["missing_detectors"], list(route["detector_flags"])) == ([], flags)
+    samples = [x for x in scrape_samples(api) if x.labels.get("route") == ROUTE_ID]
+    seconds = [x.value for x in samples if x.name.endswith("time_seconds")]
+    assert seconds == [x or np.inf for x in expected_seconds]
+
+
+def test_vehicle_meets_a_closure_that_begins_during_its_trip():
+    speeds, is_closed = np.full((2, 3), 10.0), np.array([[False] * 3, [False, True, False]])
+    speeds[is_closed] = np.nan
+    lengths_m = np.array([9000.0, 1000.0])
+    times = compute_travel_times(lengths_m, speeds, "m/s", speeds * 0, HORIZON_TIMES_S, is_closed)
+    assert times.is_closed.tolist() == [True, True, False]
+    assert times.seconds[2] == pytest.approx(1000)
+
+
+def test_unknown_speed_at_one_horizon_leaves_the_others():
+    seconds = compute_seconds([100, 100], [[10] * 3, [2, 2, np.nan]])
+    assert seconds == pytest.approx([60, 60, 20], abs=0.5)
+    seconds = compute_seconds([100, 400], [[10] * 3, [2, 2, np.nan]])
+    assert seconds == pytest.approx([210, 210, np.nan], nan_ok=True)
+
+
+def test_flags_reach_the_routes_and_the_gauges(api):
+    publish_routes(api)
+    api.backend.forecast = replace(
+        api.backend.forecast, detector_flags={"stuck": ["b"], "undecided": list(DETECTOR_IDS)}
+    )
+    route, _ = api.send_request(encode_request("/v1/routes")).parse_json()["routes"]
+    assert route["detector_flags"] == {"stuck": ["b"], "undecided": ["a", "b"]}
+    flags = {
+        (x.labels.get("detector") or x.labels["route"], x.labels["flag"]): x.value
+        for x in scrape_samples(api)
+        if "flag" in x.labels
+    }
+    assert flags == {(x, "undecided"): 1 for x in (*DETECTOR_IDS, "retired")} | {
+        ("b", "stuck"): 1,
+        (ROUTE_ID, "stuck"): 1,
+        (ROUTE_ID, "undecided"): 2,
+    }
 
 
 def run_after_each_job(monkeypatch, change):
@@ -216,18 +295,26 @@ def test_routes_are_loaded_from_a_table_or_not_at_all(tmp_path):
 
 
 @needs_promtool
-def test_example_alerts_fire_on_the_served_gauges(api, tmp_path):
-    def scrape_series(speed, congestion):
+@pytest.mark.parametrize(
+    ("closure_flags", "congested_count"), [([], 3), (["closed"], 1), (["closed", "planned"], 0)]
+)
+def test_example_alerts_fire_on_the_served_gauges(api, tmp_path, closure_flags, congested_count):
+    def scrape_series(speed, congestion, flags=()):
         publish_routes(api, speed, congestion)
+        if flags:
+            publish_closure(api, flags, [0, 0, 0])
         return {
             f"{name}{{{','.join(f'{x}={json.dumps(y)}' for x, y in labels.items())}}}": value
             for name, labels, value, *_ in scrape_samples(api)
         }
 
-    free, congested = scrape_series(72, 0.1), scrape_series(30, 0.8)
-    series = [{"series": x, "values": f"{free[x]}x60 {congested[x]}x10"} for x in free]
-    counts = {"CongestionExpected": 3, "RouteDelayExpected": 1}
-    samples = [{"labels": f'{{alertname="{x}"}}', "value": y} for x, y in counts.items()]
+    free, congested = scrape_series(72, 0.1), scrape_series(30, 0.8, closure_flags)
+    series = [
+        {"series": x, "values": " ".join(map(str, [free.get(x, "_")] * 61 + [value] * 10))}
+        for x, value in (dict.fromkeys(free, "stale") | congested).items()
+    ]
+    counts = {"CongestionExpected": congested_count, "RouteDelayExpected": 1 + bool(closure_flags)}
+    samples = [{"labels": f'{{alertname="{x}"}}', "value": y} for x, y in counts.items() if y]
     expression = 'count by (alertname) (ALERTS{alertstate="firing"})'
     checks = [
         {"expr": expression, "eval_time": time, "exp_samples": expected}
@@ -260,9 +347,13 @@ def test_dashboard_lists_the_routes(api):
         publish_routes(api, congestion=0.1)
         page.reload()
         rows = page.locator("#routes tr")
-        expect(rows.locator("th")).to_have_text([ROUTE_ID, "retired no speed at 1 detector"])
+        names = [f"{ROUTE_ID} Stuck detector: 1 detector", "retired No speed: 1 detector"]
+        expect(rows.locator("th")).to_have_text(names)
         expect(rows.first.locator("td")).to_have_text(["6.0 km", *[re.compile(r"^5\.0 4\.")] * 3])
         expect(rows.last.locator("td").last).to_have_text("\N{EN DASH}")
+        publish_closure(api, ["closed"], [0, 0, 0])
+        page.reload()
+        expect(rows.first.locator("td")).to_have_text(["6.0 km", *["Closed"] * 3])
 
 
 @pytest.mark.parametrize("suffix", ["\0", "\x1b[0m"])

@@ -73,12 +73,15 @@ def _describe_route(summary: SiteSummary) -> str | None:
     if not summary.routes:
         return None
     route = summary.routes[0]
+    if route["closed"][0]:
+        return f"{ROUTE_ID} is closed or at a standstill in 15 min."
     if route["travel_time_s"][0] is None:
         return f"{ROUTE_ID} has no travel time yet."
     expected, lower, upper = (route[name][0] / 60 for name in ("travel_time_s", "lower", "upper"))
     return (
         f"{ROUTE_ID} ({route['length_m'] / 1000:.0f} km) will take {expected:.1f} min "
         f"({lower:.1f} to {upper:.1f}) in 15 min."
+        + (" Some of its readings are unusual." if "undecided" in route["detector_flags"] else "")
     )
 
 

@@ -39,6 +39,9 @@ class Grant:
         """Only the process that has received a request counts it."""
         return Grant, (self.permissions, self.name)
 
+    def has_expired(self) -> bool:
+        return self.bucket is not None and time() >= self.expiry_time
+
     def take_request(self) -> bool:
         """Count a request, or return False if the rate limit or the expiry forbids it."""
         return self.bucket is None or (time() < self.expiry_time and self.bucket.take_request())

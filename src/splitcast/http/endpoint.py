@@ -71,7 +71,7 @@ class ServerCall:
 class Retry:
     """A handler's result: call the handler again once `future` is done."""
 
-    future: asyncio.Future[None]
+    future: asyncio.Future[Any]
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -15,6 +15,7 @@ from functools import partial
 from http import HTTPStatus
 from typing import NamedTuple
 
+from splitcast.http.large_response import LargeResponse
 from splitcast.http.responses import RETRY_HEADER, HttpError, encode_error_response
 
 MAX_QUEUED_JOBS = 1024
@@ -22,7 +23,7 @@ MAX_QUEUED_BYTES = 16 * 1024 * 1024
 OVERLOAD_WAIT_SHARE = 0.5  # of the timeout, for which a job may wait in an overload
 
 # A function is called when its response can be written at once. None repeats the request.
-JobResult = bytes | Callable[[], bytes | None]
+JobResult = bytes | Callable[[], bytes | LargeResponse | None]
 StartJob = Callable[[], asyncio.Future[JobResult]]
 
 

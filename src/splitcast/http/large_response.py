@@ -37,6 +37,17 @@ class RowStore:
             self._discard_oldest_rows()
         return rows
 
+    def join_rows(
+        self, rows: list[bytes], prefix: bytes, separator: bytes, suffix: bytes
+    ) -> tuple[int, bytes | Iterator[bytes]]:
+        """Return the length of a body, and that body, or its chunks if it is large."""
+        row_bytes = rows.byte_count if isinstance(rows, Rows) else sum(map(len, rows))
+        length = len(prefix) + row_bytes + len(separator) * max(len(rows) - 1, 0) + len(suffix)
+        if length < MIN_LARGE_BYTES or not rows:
+            return length, prefix + separator.join(rows) + suffix
+        rows = rows if isinstance(rows, Rows) else self.add_rows(rows)
+        return length, generate_chunks(prefix, rows, separator, suffix)
+
     def _discard_oldest_rows(self) -> None:
         """Successive bodies share the pieces of unchanged blocks, and such a piece counts once."""
         bodies = list(filter(None, self._rows.values()))
@@ -50,9 +61,19 @@ class RowStore:
                     rows.clear()
 
 
+def frame_body(
+    template: bytes, length: int, body: bytes | Iterator[bytes]
+) -> bytes | LargeResponse:
+    """`template` is of `build_response_template`, and the others are of `RowStore.join_rows`."""
+    if isinstance(body, bytes):
+        return template % (length, body)
+    return LargeResponse(template % (length, b""), body)
+
+
 def generate_chunks(prefix: bytes, rows: Rows, separator: bytes, suffix: bytes) -> Iterator[bytes]:
     """Yield `prefix + separator.join(rows) + suffix`, in chunks of about CHUNK_BYTES."""
-    row_count = len(rows)
+    if not (row_count := len(rows)):
+        raise ConnectionAbortedError
     step = max(CHUNK_BYTES * row_count // (rows.byte_count + len(separator) * row_count), 1)
     for start in range(0, row_count, step):
         if not rows:

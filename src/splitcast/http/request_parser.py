@@ -53,6 +53,7 @@ class Request:
         "query",
         "queue_time",
         "raw_bytes",
+        "rendering",
         "target",
     )
 
@@ -74,11 +75,12 @@ class Request:
         self.queue_time: float | None = None  # at which it entered its first job queue
         # These are not sent to another process. Only a request for a change has a client.
         self.hold: asyncio.Future[None] | None = None  # the reload of the tokens that it awaits
+        self.rendering: asyncio.Future[bool] | None = None  # of the forecast that it has awaited
         self.is_abandoned: Callable[[], bool] = bool
         self.get_client: Callable[[], WaitingClient | None] | None = None
 
     def __getstate__(self) -> tuple[None, dict[str, object]]:
-        local_names = "hold", "is_abandoned", "get_client"
+        local_names = "hold", "rendering", "is_abandoned", "get_client"
         names = (name for name in self.__slots__ if name not in local_names)
         return None, {name: getattr(self, name) for name in names}
 

@@ -36,7 +36,7 @@ from splitcast.http.responses import (
     remove_body,
 )
 from splitcast.server.forecast_stream import STREAM_HEAD, EventStream
-from splitcast.server.head_cache import Head
+from splitcast.server.head_cache import Head, LimitedHead
 from splitcast.server.router import Router
 from splitcast.system.clocks import read_monotonic
 
@@ -62,6 +62,7 @@ class HttpConnection(asyncio.Protocol):
         "_is_write_paused",
         "_limiter",
         "_parser",
+        "_refusing_head",
         "_rejection",
         "_router",
         "_transport",
@@ -80,6 +81,7 @@ class HttpConnection(asyncio.Protocol):
         self._router = router
         self._counters = router.counters
         self._head: Head | None = None  # of its last forecast request
+        self._refusing_head: LimitedHead | None = None  # while its 429 is delayed
         self._limiter = limiter
         self._parser: RequestParser | None = None  # created on first use
         self._input = b""  # received and not yet parsed
@@ -144,11 +146,24 @@ class HttpConnection(asyncio.Protocol):
         if response:
             self._write_data(response)
             self._update_flow_control()
+        elif isinstance(head, LimitedHead) and head is self._head and head.is_refused(data):
+            self._is_idle, self._is_waiting, self._refusing_head = False, True, head
+            self._router.refusals.add_callback(self._write_refusal)
         else:
             self._input += data
             self._process_input()
         if self._counters.open_connections >= MIN_CONNECTION_COUNT and self._is_idle:
             self._limiter.iterations.count_request(self._transport)
+
+    def _write_refusal(self) -> None:
+        """Reading has gone on meanwhile, unless more input came: pausing it costs system calls."""
+        head, self._refusing_head = self._refusing_head, None
+        if head and not self._transport.is_closing():
+            self.write_event(head.get_refusal())
+            self._resume_processing()
+
+    def eof_received(self) -> None:
+        self._write_refusal()
 
     def pause_writing(self) -> None:
         self._is_write_paused = True
@@ -162,7 +177,8 @@ class HttpConnection(asyncio.Protocol):
         return self._is_waiting
 
     def is_in_request(self) -> bool:
-        return not (self._is_idle or self._is_closing)
+        is_sending = self._is_streaming or self._is_write_paused or self._chunks is not None
+        return is_sending or not (self._is_idle or self._is_closing)
 
     def close_after_response(self) -> None:
         self._is_last_response, self._head = True, None
@@ -234,11 +250,8 @@ class HttpConnection(asyncio.Protocol):
                 response = encode_error_response(
                     HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
                 )
-        if isinstance(response, bytes):
+        if isinstance(response, (bytes, LargeResponse)):
             self._write_response(response, request)
-        elif isinstance(response, LargeResponse):
-            self._chunks = None if request.method == b"HEAD" else response.chunks
-            self._write_response(response.head, request)
         elif isinstance(response, EventStream):
             self._start_stream(response, request)
         elif isinstance(response, Retry):
@@ -320,7 +333,7 @@ class HttpConnection(asyncio.Protocol):
             self._router.streams.add_stream(self, stream)
 
     def is_writable(self) -> bool:
-        return not (self._is_write_paused or self._transport.is_closing())
+        return not (self._is_write_paused or self._chunks or self._transport.is_closing())
 
     def write_event(self, event: bytes, is_last: bool = False) -> None:
         """Call it only if `is_writable`. As in `data_received`, a direct write is then safe."""
@@ -338,7 +351,14 @@ class HttpConnection(asyncio.Protocol):
             if sent_bytes < len(records):
                 self._finish_write(records[sent_bytes:])
 
-    def _write_response(self, response: bytes, request: Request) -> None:
+    def write_large_event(self, chunks: Iterator[bytes]) -> None:
+        self._chunks = chunks
+        self._process_input()
+
+    def _write_response(self, response: bytes | LargeResponse, request: Request) -> None:
+        if not isinstance(response, bytes):
+            self._chunks = None if request.method == b"HEAD" else response.chunks
+            response = response.head
         self._router.counters.responses_by_status[get_status_code(response)] += 1
         self._wait_start_time = read_monotonic()
         if not self._is_idle:
@@ -363,7 +383,7 @@ class HttpConnection(asyncio.Protocol):
             self._limiter.abort_connection(self, "memory_limit")
         except StopIteration:
             self._chunks = None
-            if self._is_closing:
+            if self._is_closing and not self._is_streaming:
                 self._write_last_data(b"")
 
     def _encrypt_data(self, data: bytes) -> bytes:

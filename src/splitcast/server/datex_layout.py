@@ -12,7 +12,7 @@ from splitcast.ipc.forecast_content import Content
 from splitcast.ipc.shared_publication import ServedForecast
 from splitcast.schema.quantities import HORIZONS_MIN, METERS_PER_SECOND, Quantity
 from splitcast.schema.time_grid import HOUR_S, compute_label_spans
-from splitcast.server.forecast_formats import Fields, Frame, ResponseLayout
+from splitcast.server.forecast_formats import Fields, Frame, ResponseLayout, group_flags
 
 INVALID_XML_PATTERN = re.compile("[\x00-\x08\x0b\x0c\x0e-\x1f\ufffe\uffff]")
 UNKNOWN_COUNTRY = "ZZ"  # the schema requires a country, and a region states none
@@ -43,6 +43,10 @@ POINT = (
 PERIOD = (
     "<measurementOrCalculationTime><period><com:startOfPeriod>{}</com:startOfPeriod>"
     "<com:endOfPeriod>{}</com:endOfPeriod></period></measurementOrCalculationTime>"
+)
+FLAGS = (
+    '<_singlePhysicalQuantityExtension><flags xmlns="urn:splitcast:forecast">{}</flags>'
+    "</_singlePhysicalQuantityExtension>"
 )
 VALUES: dict[Quantity, tuple[str, str]] = {  # the type of <basicData>, and its value
     "flow": (
@@ -104,16 +108,18 @@ class DatexLayout(ResponseLayout):
             for name in VALUES
             if name in arrays
         }
+        flags = group_flags(self.block_flags[index])
         for row, position in enumerate(positions):
             detector_id = self._detectors.ids[position]
             point = self._detectors.coordinates.get(detector_id)
             location = LOCATION.format(
                 POINT.format(*point) if point else "", _escape_text(detector_id)
             )
+            extension = FLAGS.format(" ".join(flags[detector_id])) if detector_id in flags else ""
             self.entries[position] = "".join(
                 f'{location}<basicData xsi:type="{VALUES[name][0]}">{period}'
                 f"{'' if math.isnan(value) else VALUES[name][1].format(value)}"
-                "</basicData></physicalQuantity>\n"
+                f"</basicData>{extension}</physicalQuantity>\n"
                 for name, values in values_by_name.items()
                 for period, value in zip(periods, values[row], strict=True)
             ).encode()

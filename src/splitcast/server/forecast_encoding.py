@@ -2,22 +2,23 @@
 
 Numbers are formatted when their block has changed, on the next request for it. Responses for
 subsets of detectors are not cached, so memory does not depend on the number of distinct queries.
+The cache has room for the layouts of a few variants. A small selection in any other variant gets a
+temporary layout of only its own detectors, and evicts no layout that is in use.
 """
 
 import json
-import random
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
+from time import monotonic
 
 import orjson
 from msgspec import Struct
 from xxhash import xxh3_64_intdigest
 
 from splitcast.http.large_response import (
-    MIN_LARGE_BYTES,
     LargeResponse,
     Rows,
     RowStore,
-    generate_chunks,
+    frame_body,
 )
 from splitcast.ipc.forecast_content import Content
 from splitcast.ipc.shared_publication import ServedForecast
@@ -30,11 +31,15 @@ from splitcast.server.forecast_formats import (
     GeoJsonLayout,
     JsonLayout,
     ResponseLayout,
+    compute_entity_tag,
 )
 
 MIN_CACHED_VARIANTS, MAX_CACHED_VARIANTS = 4, 32
 MAX_CACHED_ENTRIES = 160_000  # of all variants together, within the two limits above
 MAX_CACHED_DATEX_ENTRIES = 40_000  # of up to 3 KB each; one variant is cached at any size
+MIN_UNUSED_S = 60.0  # of a cached layout, before a small selection may replace it
+MAX_SMALL_SELECTION_SIZE = 512  # detectors
+MAX_INLINE_BLOCK_COUNT = 16  # stale blocks that a request renders in a cached layout
 LAYOUTS: dict[str, type[ResponseLayout]] = {
     "json": JsonLayout,
     "csv": CsvLayout,
@@ -50,13 +55,23 @@ class Selection(Struct, gc=False):
     positions: Sequence[int] | None  # None for the whole site
     blocks: Collection[int]
 
+    def is_small(self) -> bool:
+        return len(self.positions or self.detectors.ids) <= MAX_SMALL_SELECTION_SIZE
+
+    def is_rendered(self, layout: ResponseLayout) -> bool:
+        """Return whether so little of it is stale that rendering it delays no other request."""
+        return (
+            len(self.blocks) <= MAX_INLINE_BLOCK_COUNT
+            or len(layout.stale_blocks.intersection(self.blocks)) <= MAX_INLINE_BLOCK_COUNT
+        )
+
 
 class ForecastEncoder:
     """Owns the layouts of the forecast that was last passed to `set_forecast`."""
 
-    def __init__(self, manifest: Manifest) -> None:
+    def __init__(self, manifest: Manifest, row_store: RowStore | None = None) -> None:
         self._manifest = manifest
-        self._row_store = RowStore()
+        self._row_store = row_store or RowStore()
         self._layouts: dict[Variant, ResponseLayout] = {}
         self._content: Content | None = None  # it is everything but the numbers of the steps
         self._site_rows: dict[Variant, Rows] = {}
@@ -93,38 +108,59 @@ class ForecastEncoder:
         blocks = set(map(self.detectors.blocks_by_position.__getitem__, positions))
         return Selection(self.detectors, positions, blocks)
 
+    def get_entity_tag(self, variant: Variant) -> bytes:
+        return compute_entity_tag(variant, self._digest)
+
     def get_layout(self, variant: Variant) -> ResponseLayout:
+        """Return the cached layout of `variant`. A new one may evict the least recently used."""
         assert self._content is not None
         if (layout := self._layouts.get(variant)) is None:
-            layout = self._create_layout(variant)
-        elif layout.content is self._content:
-            return layout
-        layout.set_content(self._content, self._digest)
+            if evicted := self._select_evicted_variant(variant):
+                del self._layouts[evicted]
+                self._site_rows.pop(evicted, None)
+                self._site_responses.pop(evicted, None)
+            layout = self._layouts[variant] = LAYOUTS[variant.format](self.detectors, variant)
+            layout.set_content(self._content, self._digest)
+        elif layout.content is not self._content:
+            layout.set_content(self._content, self._digest)
+        layout.use_time = monotonic()
         return layout
 
+    def find_layout(self, variant: Variant) -> ResponseLayout | None:
+        """Like `get_layout`, but return None instead of evicting a layout that is in use."""
+        evicted = None if variant in self._layouts else self._select_evicted_variant(variant)
+        if evicted and monotonic() < self._layouts[evicted].use_time + MIN_UNUSED_S:
+            return None
+        return self.get_layout(variant)
+
     def encode_response(
-        self, selection: Selection, variant: Variant = DEFAULT_VARIANT
+        self, selection: Selection, variant: Variant = DEFAULT_VARIANT, is_temporary: bool = False
     ) -> bytes | LargeResponse:
-        if selection.positions is None and (response := self._site_responses.get(variant)):
-            return response
-        assert self.forecast is not None
-        layout = self.get_layout(variant)
-        if selection.positions is None:
-            rows: list[bytes] = self.get_site_rows(variant)
-        else:
-            layout.render_blocks(selection.blocks)
-            rows = layout.encode_rows(selection.positions)
-        prefix, separator, suffix = layout.build_frame(self.forecast, self.tags)
-        row_bytes = rows.byte_count if isinstance(rows, Rows) else sum(map(len, rows))
-        length = len(prefix) + row_bytes + len(separator) * (len(rows) - 1) + len(suffix)
-        if length >= MIN_LARGE_BYTES:
-            rows = rows if isinstance(rows, Rows) else self._row_store.add_rows(rows)
-            chunks = generate_chunks(prefix, rows, separator, suffix)
-            return LargeResponse(layout.head_template % (length, b""), chunks)
-        response = layout.head_template % (length, prefix + separator.join(rows) + suffix)
-        if selection.positions is None:
+        """With `is_temporary`, it neither uses nor changes the cached layouts."""
+        if selection.positions is None and (cached := self._site_responses.get(variant)):
+            return cached
+        layout, length, body = self.encode_body(selection, variant, is_temporary)
+        response = frame_body(layout.head_template, length, body)
+        if selection.positions is None and not is_temporary and isinstance(response, bytes):
             self._site_responses[variant] = response
         return response
+
+    def encode_body(
+        self, selection: Selection, variant: Variant, is_temporary: bool
+    ) -> tuple[ResponseLayout, int, bytes | Iterator[bytes]]:
+        """Return the layout, the body's length, and the body, or its chunks if it is large."""
+        assert self.forecast is not None
+        if is_temporary:
+            layout = self._render_temporary_layout(selection, variant)
+            rows = layout.encode_rows(None)
+        elif selection.positions is None:
+            layout, rows = self.get_layout(variant), self.get_site_rows(variant)
+        else:
+            (layout := self.get_layout(variant)).render_blocks(selection.blocks)
+            rows = layout.encode_rows(selection.positions)
+        return layout, *self._row_store.join_rows(
+            rows, *layout.build_frame(self.forecast, self.tags)
+        )
 
     def get_site_rows(self, variant: Variant) -> Rows:
         """Return the part of the whole site's body that does not depend on the steps."""
@@ -157,21 +193,28 @@ class ForecastEncoder:
             "missing_neighbors": summary.missing_neighbors,
         }
 
-    def _create_layout(self, variant: Variant) -> ResponseLayout:
+    def _render_temporary_layout(self, selection: Selection, variant: Variant) -> ResponseLayout:
+        assert self._content is not None
+        positions = selection.positions or self.detectors.site_positions
+        detectors, content = self.detectors.extract_subset(self._content, positions)
+        layout = LAYOUTS[variant.format](detectors, variant)
+        layout.set_content(content, self._digest)
+        layout.render_block(0)
+        return layout
+
+    def _select_evicted_variant(self, variant: Variant) -> Variant | None:
+        """Return the variant that must make room for `variant`. The default one always has room."""
+        if variant is DEFAULT_VARIANT:
+            return None
         detector_count = len(self.detectors.ids)
         fitting_count = max(MAX_CACHED_ENTRIES // detector_count, MIN_CACHED_VARIANTS)
         max_datex_count = max(MAX_CACHED_DATEX_ENTRIES // detector_count, 1)
         candidates = [each for each in self._layouts if each.format == variant.format == "datex2"]
         if len(candidates) < max_datex_count:
-            is_full = len(self._layouts) >= min(fitting_count, MAX_CACHED_VARIANTS)
-            candidates = [each for each in self._layouts if is_full and each is not DEFAULT_VARIANT]
-        if candidates:
-            evicted = random.choice(candidates)  # a cycle of variants would defeat any order
-            del self._layouts[evicted]
-            self._site_rows.pop(evicted, None)
-            self._site_responses.pop(evicted, None)
-        layout = self._layouts[variant] = LAYOUTS[variant.format](self.detectors, variant)
-        return layout
+            candidates = [each for each in self._layouts if each is not DEFAULT_VARIANT]
+            if len(candidates) + 1 < min(fitting_count, MAX_CACHED_VARIANTS):
+                return None
+        return min(candidates, key=lambda each: self._layouts[each].use_time)
 
 
 def encode_not_modified(forecast: ServedForecast, entity_tag: bytes) -> bytes:

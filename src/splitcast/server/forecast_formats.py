@@ -8,11 +8,13 @@ Entries are in the order of the blocks. A block's detectors are scattered over t
 which rendering a hub would miss the CPU's caches several times for each entry.
 """
 
+import copy
 import csv
 import io
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Sequence
-from itertools import compress, count
+from functools import cache
+from itertools import accumulate, compress, count
 from operator import itemgetter, ne
 from time import gmtime, strftime
 from typing import cast
@@ -20,14 +22,17 @@ from urllib.parse import quote
 
 import numpy as np
 import orjson
+from msgspec import msgpack
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
 from splitcast.http.large_response import CHUNK_BYTES
 from splitcast.http.responses import JSON_CONTENT_TYPE, build_response_template
 from splitcast.ipc.forecast_content import (
+    Block,
     BlockView,
     Content,
+    decode_block,
     decode_detector_table,
     decode_flags,
     join_arrays,
@@ -42,6 +47,7 @@ from splitcast.schema.forecast_schema import INCLUDED_FIELDS
 from splitcast.schema.quantities import HORIZONS_MIN, Quantity
 
 MAX_JOINED_COUNT = 256  # of the entries in one string; more are joined in chunks
+ROW_BYTES = np.dtype(np.float32).itemsize * len(HORIZONS_MIN)  # in an array of a block
 
 SelectEntries = Callable[[list[bytes]], Sequence[bytes]]
 Fields = dict[str, NDArray[np.float32]]
@@ -71,6 +77,36 @@ class Detectors:
         self.site_positions: list[int] = np.argsort(rows).tolist()  # in the site's order
         self.block_positions = np.split(np.arange(len(rows)), np.cumsum(sizes[:-1], dtype=int))
         self.blocks_by_position: list[int] = np.repeat(np.arange(len(sizes)), sizes).tolist()
+        self._block_starts = list(accumulate(sizes, initial=0))  # positions
+
+    def extract_subset(
+        self, content: Content, positions: Sequence[int]
+    ) -> tuple["Detectors", Content]:
+        """Return a site of one block that has only the detectors at `positions`, in that order.
+
+        It is for a temporary layout, and costs only as much as `positions` is long.
+        """
+        subset = copy.copy(self)
+        subset.ids = [self.ids[position] for position in positions]
+        subset.site_positions = list(range(len(positions)))
+        subset.block_positions = [np.arange(len(positions))]
+        subset.blocks_by_position = [0] * len(positions)
+        indexes = [self.blocks_by_position[position] for position in positions]
+        blocks = {index: decode_block(content.blocks[index]) for index in dict.fromkeys(indexes)}
+        rows = [
+            (blocks[index].arrays, (position - self._block_starts[index]) * ROW_BYTES)
+            for position, index in zip(positions, indexes, strict=True)
+        ]
+        arrays = {
+            name: b"".join([block[name][start : start + ROW_BYTES] for block, start in rows])
+            for name in rows[0][0]
+        }
+        flags: Flags = {}
+        selected_ids = set(subset.ids)
+        for block in blocks.values():
+            for flag, flagged_ids in block.flags.items():
+                flags.setdefault(flag, []).extend(selected_ids.intersection(flagged_ids))
+        return subset, Content((*content.parts[:2], msgpack.encode(Block(arrays, flags))))
 
     def has_same_labels(self, manifest: Manifest) -> bool:
         return _list_labels(manifest, self._site_ids) == self._labels
@@ -86,11 +122,11 @@ class ResponseLayout(ABC):
     def __init__(self, detectors: Detectors, variant: Variant) -> None:
         self.entries = [b""] * len(detectors.ids)  # by position
         block_count = len(detectors.block_positions)
+        self.use_time = 0.0  # monotonic; the cache sets it
         self.stale_blocks = set(range(block_count))  # that have a stale entry
         self.block_flags: list[Flags] = [{} for _ in range(block_count)]
         self._encoded_flags = [b""] * block_count
         self._detectors, self._variant = detectors, variant
-        self._variant_name = repr(variant).encode()
         self._blocks: Sequence[bytes] = [b""] * block_count
         self._fields: Fields = {}  # of the whole site
         self._is_stale = np.ones(len(detectors.ids), np.bool_)
@@ -112,8 +148,7 @@ class ResponseLayout(ABC):
             "horizons_min": self._variant.horizons,
         }
         self.context = b",%b," % orjson.dumps(context | self._speed_unit)[1:-1]
-        self.entity_tag = b'"%016x"' % xxh3_64_intdigest(self._variant_name, digest)
-        header = b"ETag: W/%b\r\n" % self.entity_tag
+        header = b"ETag: W/%b\r\n" % compute_entity_tag(self._variant, digest)
         self.head_template = build_response_template(content_type=self.content_type, headers=header)
 
     def render_blocks(self, indexes: Iterable[int]) -> None:
@@ -239,7 +274,7 @@ class JsonLayout(ResponseLayout):
             for position in positions:  # all of the block
                 prefixes[position] = b"],%b:[" % orjson.dumps(ids[position])
         if (flags := self.block_flags[index]) is not self._rendered_flags[index]:
-            flags_by_id = _group_flags(flags)
+            flags_by_id = group_flags(flags)
             for position in positions:  # all of the block
                 names = flags_by_id.get(ids[position])
                 detector_flags[position] = (ids[position], names) if names else None
@@ -283,7 +318,7 @@ class CsvLayout(ResponseLayout):
         return self._header, row_end, row_end
 
     def _encode_entries(self, index: int, positions: list[int], fields: Fields) -> None:
-        flags = _group_flags(self.block_flags[index])
+        flags = group_flags(self.block_flags[index])
         names, values = _build_table(fields, self._variant)
         columns = ["detector_id", "flags", *names, *self._TAG_COLUMNS, *self._speed_unit]
         self._header = b"%b\r\n" % _join_cells(columns)
@@ -302,7 +337,7 @@ class GeoJsonLayout(ResponseLayout):
         return tags + self.context + b'"type":"FeatureCollection","features":[', b",", b"]}"
 
     def _encode_entries(self, index: int, positions: list[int], fields: Fields) -> None:
-        flags = _group_flags(self.block_flags[index])
+        flags = group_flags(self.block_flags[index])
         names, values = _build_table(fields, self._variant)
         values_template = "".join(f',"{name}":%b' for name in names).encode() + b"}}"
         for position, row in zip(positions, _format_rows(values), strict=True):
@@ -316,6 +351,15 @@ class GeoJsonLayout(ResponseLayout):
             }
             properties = values_template % tuple(row.split(b","))
             self.entries[position] = orjson.dumps(feature)[:-2] + properties
+
+
+def compute_entity_tag(variant: Variant, digest: int) -> bytes:
+    return b'"%016x"' % xxh3_64_intdigest(_encode_variant(variant), digest)
+
+
+@cache  # variants are interned, and their number is bounded
+def _encode_variant(variant: Variant) -> bytes:
+    return repr(variant).encode()
 
 
 def _encode_keys(detector_ids: Sequence[str]) -> list[bytes]:
@@ -335,10 +379,10 @@ def build_selector(positions: Sequence[int]) -> SelectEntries:
     return cast(SelectEntries, itemgetter(*positions))
 
 
-def _group_flags(ids_by_flag: Flags) -> dict[str, list[str]]:
-    """Return the flags of each detector id that has one."""
+def group_flags(ids_by_flag: Flags) -> dict[str, list[str]]:
+    """Return the sorted flags of each detector id that has one."""
     flags_by_id: dict[str, list[str]] = {}
-    for flag, detector_ids in ids_by_flag.items():
+    for flag, detector_ids in sorted(ids_by_flag.items()):
         for detector_id in detector_ids:
             flags_by_id.setdefault(detector_id, []).append(flag)
     return flags_by_id

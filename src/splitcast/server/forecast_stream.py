@@ -6,14 +6,18 @@ reads slowly skips forecasts, and never gets queued ones.
 
 import asyncio
 from collections import deque
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass
+from functools import partial
+from itertools import chain
 from math import inf
 from time import monotonic
-from typing import Protocol
+from typing import Any, Protocol
+from weakref import ref
 
 from splitcast.http.authentication import Grant
 from splitcast.http.responses import encode_error_response
+from splitcast.http.time_slices import TimeSlicer
 from splitcast.ipc.shared_publication import ServedForecast
 from splitcast.server.backend import ServingBackend
 
@@ -22,7 +26,6 @@ from splitcast.server.backend import ServingBackend
 POLL_INTERVAL_S, SHORT_POLL_INTERVAL_S = 0.1, 0.005
 MIN_SHORT_POLL_STREAM_COUNT = 256
 IDLE_PASS_INTERVAL_S = 1.0  # for heartbeats
-SLICE_S = 0.0005
 UNAVAILABLE = "unavailable"  # the content and the version while the site serves no forecast
 HEARTBEAT_INTERVAL_S = 15.0  # below the idle timeouts of common proxies
 MAX_RATE_DELAY_S = 30.0  # of an event, beyond the interval between two requests of its token
@@ -39,6 +42,9 @@ class EventSink(Protocol):
     def write_event(self, event: bytes, is_last: bool = False) -> None:
         """Write `event`, and close the connection if `is_last`."""
 
+    def write_large_event(self, chunks: Iterator[bytes]) -> None:
+        """Write each chunk once the previous one has been passed to the kernel."""
+
 
 class EventSource(Protocol):
     """The query of one stream. Its methods raise InputError once a detector is unknown."""
@@ -46,8 +52,11 @@ class EventSource(Protocol):
     def get_version(self, forecast: ServedForecast | None) -> Hashable | None:
         """Return a value that changes with the event's data, or None if that is not ready yet."""
 
-    def encode_data(self, forecast: ServedForecast | None) -> bytes:
-        """Call it directly after `get_version`."""
+    def prepare_data(self) -> asyncio.Future[Any] | None:
+        """Call it after `get_version` of a forecast. Repeat both once the result is done."""
+
+    def encode_data(self, forecast: ServedForecast | None) -> bytes | Iterator[bytes]:
+        """Call it directly after `get_version` and `prepare_data`. Large data comes in chunks."""
 
 
 @dataclass(slots=True)
@@ -59,43 +68,52 @@ class EventStream:
     min_interval_s: float
     grant: Grant | None = None  # None after a change of the tokens
     is_rate_limited: bool = False
-    content: object = None  # the last one that was compared with `version`
+    content: object = None  # `_identify_content` of the last one that was compared with `version`
     version: Hashable = None  # of the last event
     event_time: float = -inf  # of the last forecast event
     rate_deadline: float = inf  # for the event that waits for the token's rate limit
     write_time: float = -inf
+    preparation: asyncio.Future[Any] | None = None  # that the next event awaits
 
     def write_due_event(self, sink: EventSink, forecast: ServedForecast | None, now: float) -> bool:
         """Return False if a change is postponed."""
-        content = forecast.content if forecast else UNAVAILABLE
+        content = _identify_content(forecast)
         is_due = content is not self.content and (
             forecast is None or now - self.event_time >= self.min_interval_s
         )
         is_silent = now - self.write_time >= HEARTBEAT_INTERVAL_S
-        if (is_due or is_silent) and sink.is_writable():
-            event = b":\n\n" if is_silent else b""
+        may_be_invalid = (grant := self.grant) is None or grant.has_expired()
+        if (is_due or is_silent or may_be_invalid) and sink.is_writable():
+            data, name = None, b"forecast" if forecast else b"unavailable"
             try:
-                if (grant := self.grant) is None or grant.name:  # a named token may expire
+                if grant is None or may_be_invalid:
                     grant = self.grant = self.authorize()
                     self.is_rate_limited = grant.bucket is not None
                 if is_due and (version := self.source.get_version(forecast)) is not None:
                     if version == self.version:
                         self.content, self.rate_deadline = content, inf
-                    elif forecast is None or self._charge_event(grant, now):
+                    elif forecast is None or (
+                        self._prepare_data() and self._charge_event(grant, now)
+                    ):
                         self.content, self.version, self.rate_deadline = content, version, inf
-                        name = b"forecast" if forecast else b"unavailable"
-                        event = b"event: %b\ndata: %b\n\n" % (
-                            name,
-                            self.source.encode_data(forecast),
-                        )
+                        data = self.source.encode_data(forecast)
             except Exception as error:
                 data = encode_error_response(error).partition(b"\r\n\r\n")[2]
                 sink.write_event(b"event: error\ndata: %b\n\n" % data, is_last=True)
                 return True
-            if event:
+            if isinstance(data, bytes):
+                sink.write_event(b"event: %b\ndata: %b\n\n" % (name, data))
+            elif data:
+                sink.write_large_event(chain([b"event: %b\ndata: " % name], data, [b"\n\n"]))
+            elif is_silent:
+                sink.write_event(b":\n\n")
+            if data or is_silent:
                 self.write_time = now
-                sink.write_event(event)
         return content is self.content
+
+    def _prepare_data(self) -> bool:
+        self.preparation = self.source.prepare_data()
+        return self.preparation is None
 
     def _charge_event(self, grant: Grant, now: float) -> bool:
         """Return whether the rate limit permits a forecast event. Raise 429 if it is overdue."""
@@ -110,7 +128,7 @@ class EventStream:
 
 
 class StreamHub:
-    """Visits the streams in passes, which give way to requests after every SLICE_S."""
+    """Visits the streams in passes, which give way to requests after each time slice."""
 
     def __init__(
         self, backend: ServingBackend, get_hold: Callable[[], asyncio.Future[None] | None]
@@ -123,6 +141,7 @@ class StreamHub:
         self._pass_content: object = None  # at the start of the present pass
         self._pass_time = 0.0  # of the next pass, unless the content changes before
         self._callback: asyncio.Handle | None = None
+        self._slicer = TimeSlicer()
 
     def add_stream(self, sink: EventSink, stream: EventStream) -> None:
         self._streams[sink] = stream
@@ -152,7 +171,7 @@ class StreamHub:
             return
         self._awaited_hold = None
         forecast, now = self._backend.get_forecast(), monotonic()
-        content = forecast.content if forecast else UNAVAILABLE
+        content = _identify_content(forecast)
         if not self._unvisited and (content is not self._pass_content or now >= self._pass_time):
             self._unvisited.extend(self._streams)
             self._pass_content, self._pass_time = content, now + IDLE_PASS_INTERVAL_S
@@ -164,12 +183,30 @@ class StreamHub:
             self._callback = asyncio.get_running_loop().call_later(delay_s, self._visit_streams)
 
     def _run_slice(self, now: float) -> None:
-        streams, unvisited, slice_end = self._streams, self._unvisited, now + SLICE_S
+        unvisited, slice_end = self._unvisited, self._slicer.start_slice(now)
         while unvisited and now < slice_end:
-            if stream := streams.get(sink := unvisited.popleft()):
-                # The process may have been paused since the previous event.
-                if not stream.write_due_event(sink, self._backend.get_forecast(), now):
-                    self._pass_time = min(self._pass_time, now + POLL_INTERVAL_S)
-                if stream.event_time == now and stream.is_rate_limited and sink in streams:
-                    streams[sink] = streams.pop(sink)  # shares a rate round-robin
+            self._visit_stream(unvisited.popleft(), now)
             now = monotonic()
+        if unvisited:
+            self._slicer.pause_work(now)
+
+    def _visit_stream(self, sink: EventSink, now: float) -> None:
+        if stream := (streams := self._streams).get(sink):
+            previous = stream.preparation
+            # The process may have been paused since the previous event.
+            if not stream.write_due_event(sink, self._backend.get_forecast(), now):
+                self._pass_time = min(self._pass_time, now + POLL_INTERVAL_S)
+                if stream.preparation and stream.preparation is not previous:
+                    stream.preparation.add_done_callback(partial(self._finish_preparation, sink))
+            if stream.event_time == now and stream.is_rate_limited and sink in streams:
+                streams[sink] = streams.pop(sink)  # shares a rate round-robin
+
+    def _finish_preparation(self, sink: EventSink, future: object) -> None:
+        """By the next pass, the prepared data could be evicted from the cache."""
+        if not self._get_hold():
+            self._visit_stream(sink, monotonic())
+
+
+def _identify_content(forecast: ServedForecast | None) -> object:
+    """Return an object that is the same for one content, and does not keep that in memory."""
+    return ref(forecast.content) if forecast else UNAVAILABLE

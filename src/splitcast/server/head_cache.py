@@ -5,14 +5,21 @@ Most requests find the CPU's caches cold, where every object and function that t
 about a microsecond. journal/serving-fast-path.md has the gains.
 """
 
+import re
 from collections.abc import Sequence
 from string import ascii_letters, digits
+from weakref import ref
 
 from splitcast.http.authentication import Grant
 from splitcast.http.large_response import MIN_LARGE_BYTES
 from splitcast.http.limits import ApiCounters
 from splitcast.http.request_parser import MAX_FEED_BYTES, Request
-from splitcast.http.responses import add_headers, encode_date_header, get_status_code
+from splitcast.http.responses import (
+    add_headers,
+    encode_date_header,
+    encode_error_response,
+    get_status_code,
+)
 from splitcast.ipc.forecast_content import Content
 from splitcast.schema.forecast_query import DEFAULT_VARIANT
 from splitcast.server.backend import ServingBackend
@@ -26,6 +33,7 @@ MAX_CACHED_SITE_SIZE = 1024  # detectors; a request for a few of more must not r
 LINE_END = b" HTTP/1.1\r\n"
 # The request parser accepts these bytes in a query, and passes them on unchanged.
 _QUERY_BYTES = f",-{digits}{ascii_letters}_.~%=&+:/".encode()
+_FORECAST_LINE = re.compile(rb"GET /v1/forecast(\?[!-~]*)?" + re.escape(LINE_END))
 _NUMBERS = [b"%d" % number for number in range(4096)]  # a lookup costs less than formatting
 
 
@@ -71,7 +79,7 @@ class Head:
         self._response_headers = response_headers
         self._suffix = LINE_END + header_block
         self._suffix_start = -len(self._suffix)
-        self._content: Content | None = None
+        self._content: ref[Content] | None = None  # an idle connection must not keep it alive
         # The responses are valid while the backend's version is this one, until the deadline.
         self._versions: Sequence[int] = (0,)
         self._version, self._deadline = -1, 0.0
@@ -120,8 +128,9 @@ class Head:
             return False
         (encoder := self._forecasts.encoder).set_forecast(forecast)
         # Another head may have given the layout the fallback's content in between.
-        if forecast.content is not self._content or self._layout.content is not self._content:
-            self._content = forecast.content
+        content = forecast.content
+        if not (self._content and self._content() is content is self._layout.content):
+            self._content = ref(content)
             self._split_response()
         status_line, headers, after_length, subset_tail, site_tail = self._parts
         tags = encoder.tags
@@ -184,9 +193,22 @@ class Head:
 class LimitedHead(Head):
     """The head of a named token, which has an expiry and a rate limit."""
 
-    __slots__ = ("grant",)
+    __slots__ = ("_refusal", "grant")
 
-    grant: Grant
+    def set_grant(self, grant: Grant) -> None:
+        self.grant = grant
+        self._refusal = encode_error_response(grant.build_rate_error())
+
+    def is_refused(self, data: bytes) -> bool:
+        """Return whether `data`, which is one line and this header block, must get 429."""
+        if self.grant.take_request():
+            self.grant.return_request()
+            return False
+        return self.is_cached and not self.grant.has_expired() and bool(_FORECAST_LINE.match(data))
+
+    def get_refusal(self) -> bytes:
+        self._counters.responses_by_status[429] += 1
+        return add_headers(self._refusal, self._response_headers)
 
     def answer_request(self, data: bytes, now: float) -> bytes | None:
         if not self.grant.take_request():
@@ -238,7 +260,7 @@ class HeadCache:
                 self._counters,
             )
             if isinstance(head, LimitedHead):
-                head.grant = request.grant
+                head.set_grant(request.grant)
 
     def find_head(self, data: bytes) -> Head | None:
         return self._heads.get(data.partition(LINE_END)[2])

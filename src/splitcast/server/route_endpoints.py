@@ -11,13 +11,19 @@ from typing import Annotated, Any
 from urllib.parse import unquote
 
 import numpy as np
-from msgspec import Raw, Struct, defstruct, json
+from msgspec import Struct, defstruct, json
 from msgspec.structs import asdict, fields
 
 from splitcast.http.endpoint import Endpoint, Retry, ServerCall
 from splitcast.http.job_queue import JobResult
+from splitcast.http.large_response import LargeResponse, RowStore, frame_body
 from splitcast.http.request_parser import Request
-from splitcast.http.responses import RETRY_HEADER, HttpError, encode_error_response, encode_response
+from splitcast.http.responses import (
+    RETRY_HEADER,
+    HttpError,
+    build_response_template,
+    encode_error_response,
+)
 from splitcast.ipc.forecast_content import Content, decode_block, decode_detector_table
 from splitcast.ipc.shared_publication import ServedForecast
 from splitcast.schema.descriptions import describe
@@ -26,11 +32,13 @@ from splitcast.schema.forecast_schema import Horizon, Mode
 from splitcast.schema.quantities import DECIMAL_COUNTS, HORIZONS_MIN
 from splitcast.schema.time_grid import compute_label_spans
 from splitcast.server.backend import ServingBackend
+from splitcast.server.forecast_formats import group_flags
 from splitcast.server.result_cache import ResultCache
 from splitcast.server.travel_times import (
     LOWER_COEFFICIENTS,
     UPPER_COEFFICIENTS,
     compute_travel_times,
+    find_closed_horizons,
 )
 from splitcast.settings.routes import Route, read_routes
 from splitcast.settings.site_configuration import SiteConfiguration
@@ -54,6 +62,11 @@ class RouteTimes(Struct, kw_only=True):
     missing_detectors: Annotated[
         list[str], describe("They have no speed. If they cover over half, the times are null")
     ]
+    closed: Annotated[
+        list[bool],
+        describe("By horizon: the road is closed or stands still, so the times are null"),
+    ]
+    detector_flags: Annotated[dict[str, list[str]], describe("The route's detectors by flag")]
 
 
 RouteCache = ResultCache[tuple[str, tuple[bytes, ...]], RouteTimes]  # by route id and blocks
@@ -93,6 +106,7 @@ class RouteCalculator:
             sum(span) / 2 for span in compute_label_spans(content.summary.interval_s)
         ]
         self._decode_block = cache(lambda index: decode_block(self._content.blocks[index]))
+        self._group_flags = cache(lambda index: group_flags(self._decode_block(index).flags))
 
     def compute_routes(self, results: RouteCache) -> list[RouteTimes]:
         """Compute the routes that pass a changed block, and take the others from `results`."""
@@ -107,13 +121,26 @@ class RouteCalculator:
     def compute_route(self, route_id: str) -> RouteTimes:
         segments = self.routes[route_id]
         speed_name = "values" if self._content.summary.target == "speed" else "speed"
-        speeds, congestion = np.full((2, len(segments), len(HORIZONS_MIN)), np.nan)
+        arrays = np.full((4, len(segments), len(HORIZONS_MIN)), np.nan)
+        speeds, congestion, forecasts, upper = arrays
+        is_closed = np.zeros(speeds.shape, np.bool_)
+        ids_by_flag: dict[str, dict[str, None]] = {}
+        aliases = self._configuration.history_aliases
         for index, position in enumerate(self._list_positions(route_id)):
             if position:
                 block = self._decode_block(position[0])
-                for name, target in ((speed_name, speeds), ("congestion", congestion)):
+                detector_id = segments[index].detector_id
+                flags = self._group_flags(position[0]).get(
+                    aliases.get(detector_id, detector_id), []
+                )
+                names = speed_name, "congestion", *(("values", "upper") if flags else ())
+                for name, target in zip(names, arrays, strict=False):
                     if (values := block.get_array(name)) is not None:
                         target[index] = values[position[1]]
+                for flag in flags:
+                    ids_by_flag.setdefault(flag, {})[detector_id] = None
+                if flags:
+                    is_closed[index] = find_closed_horizons(flags, forecasts[index], upper[index])
         lengths_m = np.array([segment.length_m for segment in segments])
         # A read token must get no more digits than /v1/forecast has.
         times = compute_travel_times(
@@ -122,8 +149,9 @@ class RouteCalculator:
             self._configuration.manifest.parameters.get_speed_unit(),
             congestion.round(PROBABILITY_DECIMAL_COUNT),
             self._horizon_times_s,
+            is_closed,
         )
-        is_missing = np.isnan(speeds).any(axis=1)
+        is_missing = (np.isnan(speeds) & ~is_closed).any(axis=1)
         return RouteTimes(
             route_id=route_id,
             length_m=round(float(lengths_m.sum()), 1),
@@ -131,6 +159,8 @@ class RouteCalculator:
             lower=_format_seconds(times.compute_bound(LOWER_COEFFICIENTS)),
             upper=_format_seconds(times.compute_bound(UPPER_COEFFICIENTS)),
             missing_detectors=[item.detector_id for item in compress(segments, is_missing)],
+            closed=times.is_closed.tolist(),
+            detector_flags={flag: list(ids) for flag, ids in ids_by_flag.items()},
         )
 
     def _list_positions(self, route_id: str) -> list[tuple[int, int] | None]:
@@ -144,8 +174,8 @@ class RouteCalculator:
 def answer_with_forecast(
     backend: ServingBackend,
     request: Request,
-    encode_values: Callable[[SiteConfiguration, Content], bytes],
-    add_tags: Callable[[ServedForecast, bytes], bytes],
+    encode_values: Callable[[SiteConfiguration, Content], list[bytes]],
+    add_tags: Callable[[ServedForecast, list[bytes]], bytes | LargeResponse],
 ) -> asyncio.Future[JobResult]:
     """Call `encode_values` on a thread, and `add_tags` when the response is written (P3-P5).
 
@@ -153,7 +183,7 @@ def answer_with_forecast(
     site's content changes with every step, so `encode_values` must cost only as much as the change.
     """
 
-    def finish_response(content: Content, values: bytes) -> bytes | None:
+    def finish_response(content: Content, values: list[bytes]) -> bytes | LargeResponse | None:
         if (forecast := backend.get_forecast()) and forecast.content.parts == content.parts:
             return add_tags(forecast, values)
         if request.attempt_count < MAX_ATTEMPT_COUNT:
@@ -177,11 +207,18 @@ def answer_with_forecast(
     return asyncio.create_task(compute_values())
 
 
-def build_route_endpoints(backend: ServingBackend) -> list[Endpoint]:
+def build_route_endpoints(backend: ServingBackend, row_store: RowStore) -> list[Endpoint]:
     results = RouteCache()
 
-    def encode_routes(configuration: SiteConfiguration, content: Content) -> bytes:
-        return json.encode(RouteCalculator(configuration, content).compute_routes(results))
+    def encode_routes(configuration: SiteConfiguration, content: Content) -> list[bytes]:
+        routes = RouteCalculator(configuration, content).compute_routes(results)
+        return list(map(json.encode, routes))
+
+    def add_tags(forecast: ServedForecast, routes: list[bytes]) -> bytes | LargeResponse:
+        prefix = b'%b,"routes":[' % json.encode(_list_tags(forecast))[:-1]
+        return frame_body(
+            build_response_template(), *row_store.join_rows(routes, prefix, b",", b"]}")
+        )
 
     def get_route(call: ServerCall) -> Struct | Retry:
         route_id = unquote(call.request.path.split(b"/", 3)[3])
@@ -196,7 +233,7 @@ def build_route_endpoints(backend: ServingBackend) -> list[Endpoint]:
         return RouteForecast(**_list_tags(forecast), **asdict(times))
 
     def list_routes(call: ServerCall) -> asyncio.Future[JobResult]:
-        return answer_with_forecast(backend, call.request, encode_routes, _add_tags)
+        return answer_with_forecast(backend, call.request, encode_routes, add_tags)
 
     return [
         Endpoint(
@@ -217,10 +254,6 @@ def build_route_endpoints(backend: ServingBackend) -> list[Endpoint]:
             other_statuses={404: "The site has no such route", 503: NOT_SERVING},
         ),
     ]
-
-
-def _add_tags(forecast: ServedForecast, routes: bytes) -> bytes:
-    return encode_response(json.encode({**_list_tags(forecast), "routes": Raw(routes)}))
 
 
 def _list_tags(forecast: ServedForecast) -> dict[str, Any]:

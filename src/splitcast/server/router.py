@@ -12,9 +12,10 @@ from splitcast.http.authentication import Grant, Permission, TokenVerifier
 from splitcast.http.cors import encode_cors_headers, encode_options_response
 from splitcast.http.endpoint import Endpoint, Retry, ServerCall
 from splitcast.http.job_queue import JobQueue, JobResult, StartJob
-from splitcast.http.large_response import LargeResponse
+from splitcast.http.large_response import LargeResponse, RowStore
 from splitcast.http.limits import ApiCounters
 from splitcast.http.openapi import build_openapi_document
+from splitcast.http.refusal_queue import RefusalQueue
 from splitcast.http.request_parser import Request
 from splitcast.http.responses import (
     RETRY_HEADER,
@@ -39,7 +40,6 @@ MAX_LIVE_BODY_BYTES = 1 << 20  # a larger body has its own queue, so that the li
 BULK_TIMEOUT_FACTOR = 12
 MAX_CONCURRENT_POSTS = 8  # on a replicated site, each waits for a round trip
 MAX_CONCURRENT_MAIN_REQUESTS = 8  # of one extra server
-RATE_ERROR_DELAY_S = 0.25  # a 429 costs as much as a forecast, so a prompt one would limit nothing
 DIAGNOSTIC_PATHS = (b"/v1/status", b"/metrics")
 
 Response = bytes | LargeResponse | asyncio.Future[JobResult] | Retry | EventStream
@@ -72,7 +72,8 @@ class Router:
         }
         self._queues["ingest"].link_queue(self._queues["bulk"])
         self.streams = StreamHub(backend, self._get_pending_hold)
-        self._forecasts = ForecastService(backend, partial(self._verify_token, "read"))
+        self.refusals, row_store = RefusalQueue(), RowStore()
+        self._forecasts = ForecastService(backend, partial(self._verify_token, "read"), row_store)
         self.stalls = StallDetector(backend.has_replicas)
         self.head_cache = HeadCache(backend, self._forecasts, counters)
         self.endpoints: list[Endpoint] = []  # those of the OpenAPI document
@@ -80,7 +81,8 @@ class Router:
         self.file_endpoints = self._build_file_endpoints()
         self._add_routes(self.file_endpoints)
         self.add_endpoints([*self._forecasts.build_endpoints(), LIVENESS_ENDPOINT])
-        self.add_endpoints([*build_route_endpoints(backend), build_metrics_endpoint(backend)])
+        self.add_endpoints(build_route_endpoints(backend, row_store))
+        self.add_endpoints([build_metrics_endpoint(backend, row_store)])
         self._openapi_response = b""
         self.reload_configuration(verifier)
 
@@ -123,7 +125,7 @@ class Router:
             if is_held and (future := self._backend.wait_for_forecast()):  # the step is changing
                 return Retry(future)
             if request.grant and not request.grant.take_request():
-                return _delay_response(encode_error_response(request.grant.build_rate_error()))
+                return self._delay_refusal(encode_error_response(request.grant.build_rate_error()))
             if request.path == b"/v1/forecast" and not self._get_pending_hold():
                 self.head_cache.add_request(request, self.get_response_headers(request))
                 if self._get_pending_hold():  # its signal handler has missed the new head
@@ -182,6 +184,11 @@ class Router:
             )
             raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
         return Retry(waiter)
+
+    def _delay_refusal(self, response: bytes) -> asyncio.Future[JobResult]:
+        future: asyncio.Future[JobResult] = asyncio.get_running_loop().create_future()
+        self.refusals.add_callback(partial(future.set_result, response))
+        return future
 
     def _find_methods(self, request: Request) -> dict[bytes, Endpoint]:
         path = b"/" if request.path.startswith(b"/dashboard/") else request.path
@@ -266,7 +273,3 @@ def _start_reading(
     read_response: Callable[[bytes], bytes], call: ServerCall
 ) -> asyncio.Future[bytes]:
     return asyncio.get_running_loop().run_in_executor(None, read_response, call.request.path)
-
-
-def _delay_response(response: bytes) -> asyncio.Future[JobResult]:
-    return asyncio.create_task(asyncio.sleep(RATE_ERROR_DELAY_S, response))

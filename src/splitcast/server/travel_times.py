@@ -4,6 +4,7 @@ journal/route-travel-times.md has the errors, and the fit of the interval.
 """
 
 import math
+from collections.abc import Container
 from typing import NamedTuple
 
 import numpy as np
@@ -24,6 +25,7 @@ class TravelTimes(NamedTuple):
 
     seconds: NDArray[np.float64]
     risks: NDArray[np.float64]  # 0 if congestion is certain or impossible everywhere; at most 0.5
+    is_closed: NDArray[np.bool_]  # the vehicle meets a closed segment, so `seconds` is NaN
 
     def compute_bound(self, coefficients: tuple[float, float]) -> NDArray[np.float64]:
         return self.seconds * np.exp(coefficients[0] + coefficients[1] * self.risks)
@@ -35,24 +37,46 @@ def compute_travel_times(
     speed_unit: str,
     congestion: Values,
     horizon_times_s: list[float],
+    is_closed: NDArray[np.bool_] | None = None,
 ) -> TravelTimes:
     """Follow a vehicle that departs at each of `horizon_times_s`, for which the forecasts hold.
 
     It gets each segment's pace (seconds per meter) at the time at which it enters that segment.
     Between two horizons that is interpolated, and after the last it is constant. A segment without
-    a speed gets the pace of those before and after it.
+    a speed gets the pace of those before and after it at that horizon. A segment is closed to the
+    vehicle if `is_closed` [segment, horizon] holds at the horizon nearest to its arrival.
     """
     speeds_m_s = speeds * METERS_PER_SECOND.get(speed_unit, math.nan)
     paces = 1 / np.maximum(speeds_m_s, MIN_SPEED_M_S, dtype=np.float64)
-    is_known = ~np.isnan(paces).any(axis=1)
-    if lengths_m[~is_known].sum() > MAX_MISSING_SHARE * lengths_m.sum():
-        return TravelTimes(*np.full((2, len(horizon_times_s)), np.nan))
-    if not is_known.all():
-        centers_m = lengths_m.cumsum() - lengths_m / 2
-        for column in paces.T:
-            column[:] = np.interp(centers_m, centers_m[is_known], column[is_known])
-    times_s = np.array(horizon_times_s)
-    for durations_s in paces * lengths_m[:, None]:
-        times_s = times_s + np.interp(times_s, horizon_times_s, durations_s)
+    is_closed = np.zeros(paces.shape, np.bool_) if is_closed is None else is_closed
+    centers_m = lengths_m.cumsum() - lengths_m / 2
+    is_known = ~np.isnan(paces)
+    has_times = lengths_m @ ~(is_known | is_closed) <= MAX_MISSING_SHARE * lengths_m.sum()
+    has_times &= is_known.any(axis=0)
+    for index in np.flatnonzero(has_times & ~is_known.all(axis=0)):
+        rows = is_known[:, index]
+        paces[:, index] = np.interp(centers_m, centers_m[rows], paces[rows, index])
+    departures_s = times_s = np.array(horizon_times_s)
+    boundaries_s = (departures_s[1:] + departures_s[:-1]) / 2
+    meets_closure = np.zeros(len(departures_s), np.bool_)
+    for durations_s, closures in zip(paces * lengths_m[:, None], is_closed, strict=True):
+        meets_closure |= closures[boundaries_s.searchsorted(times_s)]
+        if (is_used := has_times & ~closures).any():
+            times_s = times_s + np.interp(times_s, departures_s[is_used], durations_s[is_used])
+        else:
+            has_times = np.zeros_like(has_times)
+    seconds = np.where(has_times & ~meets_closure, times_s - departures_s, np.nan)
     deviations = np.nan_to_num(np.sqrt(congestion * (1 - congestion)), nan=0.25)
-    return TravelTimes(times_s - horizon_times_s, lengths_m @ deviations / lengths_m.sum())
+    return TravelTimes(seconds, lengths_m @ deviations / lengths_m.sum(), meets_closure)
+
+
+def find_closed_horizons(flags: Container[str], values: Values, upper: Values) -> NDArray[np.bool_]:
+    """Return at which horizons a detector's road is closed, from its flags and its forecast.
+
+    Inside a declared closure, `values` and `upper` are 0, or NaN if they are speeds, whereas a
+    quiet road has an interval. Any other closure lasts until traffic returns.
+    """
+    if "planned" not in flags or "undeclared" in flags:
+        return np.full(len(values), "closed" in flags)
+    is_closed_if_unknown = "closed" in flags or "no_readings" not in flags
+    return np.where(np.isnan(values), is_closed_if_unknown, (values == 0) & ~(upper > 0))

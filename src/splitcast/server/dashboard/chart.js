@@ -78,11 +78,12 @@ export class DetectorChart {
         points.map(([, value]) => this.formatter.convertValue(value)),
       ];
     });
-    // uPlot.join would extend a line's gaps over the times of the other lines.
+    // The mode 2 extends a line's null over the times of the other lines, up to its own points.
+    // Otherwise the gap would begin only at the last point of any line.
     this.plot.setData(
       uPlot.join(
         tables,
-        tables.map(() => [1, 1]),
+        tables.map(() => [1, 2]),
       ),
     );
   }

@@ -257,7 +257,11 @@ export class DetectorPanel {
       current: buildCurrentLine("forecasts"),
       lower: buildCurrentLine("lower"),
       upper: buildCurrentLine("upper"),
-      typical: [...markGaps(pastTypical, maxStepS), ...buildCurrentLine("typical")],
+      typical: [
+        ...markGaps(pastTypical, maxStepS),
+        ...(pastTypical.at(-1)?.[0] < origin - maxStepS ? [[origin, null]] : []),
+        ...buildCurrentLine("typical"),
+      ],
     };
     const periods = annotations.filter(
       ({ kind, detectors }) => kind !== "confirmed_level" && detectors.includes(id),

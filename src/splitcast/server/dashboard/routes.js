@@ -2,6 +2,7 @@
 
 import { createElement, createRow, getElement, updateChildren } from "./dom.js";
 import { formatNumber } from "./format.js";
+import { describeFlag } from "./terms.js";
 
 const formatMinutes = (seconds) => formatNumber(seconds === null ? NaN : seconds / 60, 1);
 
@@ -9,13 +10,21 @@ function describeHorizon(route, index) {
   const [time, lower, upper] = [route.travel_time_s, route.lower, route.upper].map((values) =>
     formatMinutes(values[index]),
   );
+  if (route.closed[index]) return "Closed";
   if (route.travel_time_s[index] === null) return time;
   return createElement("span", {}, time, " ", createElement("small", {}, `${lower}–${upper}`));
 }
 
-function describeRoute({ route_id: routeId, missing_detectors: missing }) {
-  const note = `no speed at ${missing.length} ${missing.length > 1 ? "detectors" : "detector"}`;
-  const notes = missing.length ? [" ", createElement("small", { title: missing.join(", ") }, note)] : [];
+function describeRoute({ route_id: routeId, missing_detectors: missing, detector_flags: flags }) {
+  const notes = [
+    ["No speed", missing],
+    ...Object.entries(flags).map(([flag, ids]) => [describeFlag(flag)[0], ids]),
+  ]
+    .filter(([, ids]) => ids.length)
+    .flatMap(([text, ids], index) => {
+      const note = `${text}: ${ids.length} ${ids.length > 1 ? "detectors" : "detector"}`;
+      return [index ? "; " : " ", createElement("small", { title: ids.join(", ") }, note)];
+    });
   return createElement("span", {}, routeId, ...notes);
 }
 
