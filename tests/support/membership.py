@@ -14,6 +14,7 @@ from splitcast.region.certificates import read_certificate
 from splitcast.region.fingerprints import compute_fingerprint
 from splitcast.registrar.http_server import RegistrarServer
 from splitcast.registrar.service import Registrar
+from splitcast.server.configuration_loader import load_documents
 from splitcast.settings.site_configuration import load_site_configuration
 from tests.support.cluster import reserve_ports
 
@@ -41,8 +42,13 @@ def publish_revision(manifest=MANIFEST, directory="public"):
     return invoke(f"region publish {manifest} {directory}").split()[-1]
 
 
+def load_configuration(site_id):
+    """Return the configuration with which the site would start."""
+    return load_documents(load_site_configuration(Path(site_id)), errors=[])
+
+
 def get_peer_ids(site_id):
-    return set(load_site_configuration(Path(site_id)).peers)
+    return set(load_configuration(site_id).peers)
 
 
 def get_fingerprint(site_id):
@@ -101,9 +107,9 @@ class _StoppedError(Exception):
 
 
 @contextmanager
-def run_registrar(directory="public"):
+def run_registrar(directory="public", port=None):
     """Yield the URL of a registrar for MANIFEST."""
-    port, directory = reserve_ports(1), Path(directory).absolute()
+    port, directory = port or reserve_ports(1), Path(directory).absolute()
     server, url = RegistrarServer("127.0.0.1", port, directory), f"http://127.0.0.1:{port}"
     server.registrar = registrar = Registrar(MANIFEST.absolute(), directory, url, 90)
 

@@ -6,13 +6,13 @@ loads no cryptography. All changes go through `edit_site`, and so through a repl
 
 import os
 import sys
-from collections.abc import Collection
+from collections.abc import Callable, Collection, Iterable
 from concurrent.futures import as_completed
 from functools import partial
+from itertools import chain
 from pathlib import Path
 
-from msgspec import json
-from msgspec.structs import replace
+from msgspec import json, msgpack
 
 from splitcast.admin.document_editing import edit_site
 from splitcast.admin.signed_revisions import follow_revision
@@ -25,12 +25,18 @@ from splitcast.region.card_requests import (
     send_request,
     sign_request,
 )
-from splitcast.region.downloads import download_file, get_site_file_name, start_download
+from splitcast.region.documents import get_document_directory
+from splitcast.region.downloads import (
+    DownloadError,
+    download_file,
+    get_site_file_name,
+    start_download,
+)
 from splitcast.region.membership import CARD_FILE, read_card
 from splitcast.region.signatures import decode_site_key
 from splitcast.schema.problems import Problem
 from splitcast.settings.approval import read_joined_parameters
-from splitcast.settings.site_configuration import IDENTITY_FILE, read_settings
+from splitcast.settings.site_configuration import IDENTITY_FILE
 from splitcast.settings.subscription import (
     CARD_NOT_PUBLISHED,
     MANIFEST_NOT_REFRESHED,
@@ -38,14 +44,21 @@ from splitcast.settings.subscription import (
     compute_card_digest,
     describe_problem,
     read_subscription,
-    write_subscription,
+    update_subscription,
 )
 from splitcast.system.priority import end_with_parent
 
 
-def refresh_membership(directory: Path, skipped_urls: Collection[str] = ()) -> list[Problem]:
-    """Return what has failed. A site that follows no signed revisions is left unchanged."""
-    problems = _fetch_revision(directory, skipped_urls)
+def refresh_membership(
+    directory: Path,
+    skipped_urls: Collection[str] = (),
+    seen_files: Iterable[tuple[str, bytes]] = (),
+) -> list[Problem]:
+    """Return what has failed. A site that follows no signed revisions is left unchanged.
+
+    `seen_files` has the URLs and contents of a poll, which a second download may not return.
+    """
+    problems = _fetch_revision(directory, skipped_urls, seen_files)
     try:
         # After a failed fetch, the neighbors may not have been able to fetch the new key either.
         if not problems and edit_site(directory, _switch_key):
@@ -67,33 +80,52 @@ def sign_card(files: Path, invitation: Invitation | None = None) -> SignedReques
     return sign_request(request, decode_site_key((files / IDENTITY_FILE).read_bytes()), invitation)
 
 
-def _fetch_revision(directory: Path, skipped_urls: Collection[str]) -> list[Problem]:
-    """Apply each mirror's file as it arrives, since any may be behind. One valid file suffices."""
+def _fetch_revision(
+    directory: Path, skipped_urls: Collection[str], seen_files: Iterable[tuple[str, bytes]] = ()
+) -> list[Problem]:
+    """Apply each mirror's file as it arrives, since any may be behind.
+
+    One valid file excuses the failed downloads and the refused files, but no failed write.
+    """
     if (subscription := read_subscription(directory)) is None:
         return []
-    name, problems = get_site_file_name(read_settings(directory).site_id), {}
+    name = get_site_file_name(read_card(get_document_directory(directory) / CARD_FILE).site_id)
     urls = {
         start_download(partial(download_file, f"{url}/{name}")): url
         for url in subscription.urls
         if url not in skipped_urls
     }
-    for download in as_completed(urls):
+    sources: Iterable[tuple[str, Callable[[], bytes]]] = chain(
+        ((url, partial(bytes, data)) for url, data in seen_files),
+        ((urls[download], download.result) for download in as_completed(urls)),
+    )
+    source_problems: dict[str, Problem] = {}
+    write_problems: list[Problem] = []
+    revision_problems: list[Problem] | None = None  # of the last valid file, which is the newest
+    for url, get_data in sources:
         try:
-            if cause := edit_site(directory, partial(follow_revision, data=download.result())):
-                return [describe_problem(MANIFEST_REFUSED, f"only its removals apply: {cause}")]
+            cause = edit_site(directory, partial(follow_revision, data=get_data()))
         except InputError as error:
-            problems[download] = describe_problem(MANIFEST_REFUSED, f"{urls[download]}: {error}")
+            source_problems[url] = describe_problem(MANIFEST_REFUSED, f"{url}: {error}")
+        except DownloadError as error:
+            source_problems[url] = describe_problem(MANIFEST_NOT_REFRESHED, error)
         except (SplitcastError, OSError) as error:
-            problems[download] = describe_problem(MANIFEST_NOT_REFRESHED, error)
-    return [problems[download] for download in urls][:1] if len(problems) == len(urls) else []
+            write_problems = [describe_problem(MANIFEST_NOT_REFRESHED, error)]
+        else:
+            problem = describe_problem(MANIFEST_REFUSED, f"only its removals apply: {cause}")
+            revision_problems = [problem] if cause else []
+    if revision_problems is None:
+        revision_problems = [source_problems[x] for x in subscription.urls if x in source_problems]
+    return write_problems or revision_problems[:1]
 
 
 def _switch_key(files: Path) -> bool:
+    """The switch stays due until it is complete, so the next refresh repeats an interrupted one."""
     if not ((subscription := read_subscription(files)) and subscription.is_key_switch_due()):
         return False
-    write_subscription(files, replace(subscription, key_switch_time=0.0, file_digest=""))
     if is_pending := is_rotation_pending(files):
         finish_certificate_rotation(files)
+    update_subscription(files, key_switch_time=0.0)
     return is_pending
 
 
@@ -106,26 +138,22 @@ def _publish_card(directory: Path) -> bool:
             return subscription.registrar_url, compute_card_digest(files), sign_card(files)
         return None
 
-    def record_card(files: Path) -> None:
-        if subscription := read_subscription(files):
-            write_subscription(files, replace(subscription, card_digest=card_digest))
-
     if (prepared := edit_site(directory, prepare_request)) is None:
         return False
     registrar_url, card_digest, request = prepared
     send_request(registrar_url, request)
-    edit_site(directory, record_card)
+    edit_site(directory, partial(update_subscription, card_digest=card_digest))
     return True
 
 
-def _run_process(
-    directory: str, parent_pid: str, result_descriptor: str, *skipped_urls: str
-) -> None:
+def _run_process(directory: str, parent_pid: str, descriptor: str, *skipped_urls: str) -> None:
+    """The parent's file `descriptor` has the `seen_files`, which the problems replace."""
     end_with_parent(int(parent_pid))
     os.closerange(3, os.sysconf("SC_OPEN_MAX"))  # the server's inheritable lock and shared memory
     os.nice(10)
-    problems = refresh_membership(Path(directory), skipped_urls)
-    Path(f"/proc/{parent_pid}/fd/{result_descriptor}").write_bytes(json.encode(problems))
+    path = Path(f"/proc/{parent_pid}/fd/{descriptor}")
+    seen_files = msgpack.decode(path.read_bytes(), type=list[tuple[str, bytes]])
+    path.write_bytes(json.encode(refresh_membership(Path(directory), skipped_urls, seen_files)))
 
 
 if __name__ == "__main__":

@@ -3,19 +3,26 @@
 import hashlib
 import time
 from collections.abc import Collection
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from splitcast.admin.site_directory import is_rotation_pending
+from splitcast.admin.site_directory import adopt_listed_key, is_rotation_pending, update_card
 from splitcast.errors import InputError
 from splitcast.region.certificates import read_certificate
 from splitcast.region.fingerprints import compute_fingerprint
-from splitcast.region.manifest import Manifest, compute_manifest_digest, matches_manifest_digest
+from splitcast.region.manifest import (
+    Manifest,
+    compute_manifest_digest,
+    list_neighbor_fingerprints,
+    matches_manifest_digest,
+)
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest, validate_manifest
+from splitcast.region.membership import CARD_FILE, read_card
 from splitcast.region.signatures import follow_endorsements
-from splitcast.region.signed_files import SiteRevision, verify_file
+from splitcast.region.signed_files import FileVersion, SiteRevision, verify_file
 from splitcast.settings.approval import (
     install_manifest,
     list_recipients,
@@ -30,30 +37,38 @@ from splitcast.settings.site_configuration import (
 from splitcast.settings.subscription import (
     DEFAULT_POLL_INTERVAL_S,
     Subscription,
+    compute_card_digest,
     read_subscription,
     write_subscription,
 )
 
 KEY_SWITCH_POLL_COUNT = 2.5  # so that each neighbor has polled twice before a new key is used
+ADDRESS_FIELDS = ("host", "peer_port", "outbound_only", "relays")  # of a card
 
 
 class VerifiedRevision(NamedTuple):
     excerpt: Manifest | None  # None if the site was removed
     subscription: Subscription  # with the file's revision and keys
     file_digest: str
+    # Certificates that an earlier file has withdrawn, and whose withdrawal this one does not know.
+    revived_fingerprints: set[str]
 
 
 def verify_revision(files: Path, data: bytes, subscription: Subscription) -> VerifiedRevision:
     """Raise InputError if the file is altered, foreign, or older than what the site has."""
     content, fingerprints = verify_file(data, SiteRevision, subscription.maintainer_fingerprint)
-    site_id, parameters = read_settings(files).site_id, read_joined_parameters(files)
+    site_id, parameters = read_card(files / CARD_FILE).site_id, read_joined_parameters(files)
     if content.site_id != site_id:
         raise InputError(f"the file is for site {content.site_id!r}, not for {site_id!r}")
     if parameters and parameters.region_id != content.region_id:
         raise InputError(
             f"the file is for region {content.region_id}, not for {parameters.region_id}"
         )
-    if (content.revision, content.signed_at) < (subscription.revision, subscription.signed_at):
+    applied = FileVersion(subscription.revision, subscription.signed_at)
+    maximum = FileVersion(
+        *map(max, applied, (subscription.max_revision, subscription.max_signed_at))
+    )
+    if content.version.is_superseded(applied, maximum):
         raise InputError(
             f"the file has revision {content.revision}, and is older than the applied one of "
             f"revision {subscription.revision}"
@@ -65,15 +80,22 @@ def verify_revision(files: Path, data: bytes, subscription: Subscription) -> Ver
     previous = read_subscription(files)
     # A thief of the maintainer's key can sign any revision number, so a new --trust resets it.
     has_new_trust = previous and previous.maintainer_fingerprint not in fingerprints
+    withdrawn: set[str] = set()
     if (files / MANIFEST_FILE).exists() and not has_new_trust:
         joined = read_manifest(files / MANIFEST_FILE)
-        if content.revision < joined.revision:  # the operator has joined a file by hand
+        if max(content.revision, maximum.revision) < joined.revision:  # a file joined by hand
             if not (excerpt and matches_manifest_digest(excerpt, compute_manifest_digest(joined))):
                 raise InputError(
                     f"the file has revision {content.revision}, but this site has joined revision "
                     f"{joined.revision}"
                 )
             excerpt = joined
+        withdrawn = list_neighbor_fingerprints(joined, site_id)
+    listed = list_neighbor_fingerprints(excerpt, site_id)
+    known_times, stated_times = subscription.withdrawal_times, content.withdrawal_times
+    withdrawal_times = dict.fromkeys(sorted(withdrawn - listed), content.signed_at) | known_times
+    withdrawal_times |= {key: max(x, known_times.get(key, 0)) for key, x in stated_times.items()}
+    revived = {key for key in listed if withdrawal_times.get(key, 0) > stated_times.get(key, 0)}
     subscription = replace(
         subscription,
         maintainer_fingerprint=fingerprints[-1],
@@ -83,48 +105,65 @@ def verify_revision(files: Path, data: bytes, subscription: Subscription) -> Ver
         expires_at=content.expires_at,
         registrar_url=content.registrar_url,
         is_removed=excerpt is None,
+        is_restricted=False,
+        listed_fingerprints=(),
+        max_revision=max(maximum.revision, content.revision),
+        max_signed_at=max(maximum.signed_at, content.signed_at),
+        withdrawal_times=withdrawal_times,
     )
-    return VerifiedRevision(excerpt, subscription, hashlib.sha256(data).hexdigest())
+    return VerifiedRevision(excerpt, subscription, hashlib.sha256(data).hexdigest(), revived)
 
 
-def list_consented_fingerprints(files: Path, excerpt: Manifest, accepts_all: bool) -> set[str]:
-    """Return the neighbors' certificates that need no question to the operator."""
-    settings = read_settings(files)
-    if accepts_all:
-        return {recipient.fingerprint for recipient in list_recipients(settings, excerpt)}
+def review_revision(files: Path, revision: VerifiedRevision) -> tuple[Manifest, set[str]]:
+    """Return the site's excerpt, and the certificates that need no question to the operator.
+
+    Raise InputError if the excerpt misdescribes the site.
+    """
+    assert revision.excerpt
+    adopt_listed_key(files, revision.excerpt)
+    excerpt, settings = review_manifest(files, revision.excerpt), read_settings(files)
     consented = set()
     for neighbor_id in excerpt.sites[settings.site_id].neighbors:
         neighbor = excerpt.sites[neighbor_id]
-        approved = settings.approved_fingerprints.get(neighbor_id, ())
-        trusted = follow_endorsements(neighbor_id, approved, neighbor.endorsements)
-        consented |= trusted.intersection(map(compute_fingerprint, neighbor.certificates))
-    return consented
+        listed = set(map(compute_fingerprint, neighbor.certificates))
+        if revision.subscription.accept_neighbors and neighbor_id not in settings.blocked_neighbors:
+            consented |= listed
+        else:
+            approved = settings.approved_fingerprints.get(neighbor_id, ())
+            consented |= listed & follow_endorsements(neighbor_id, approved, neighbor.endorsements)
+    return excerpt, consented - revision.revived_fingerprints
 
 
 def install_revision(files: Path, revision: VerifiedRevision, approved: Collection[str]) -> None:
-    """Raise InputError, and change nothing, if the excerpt misdescribes the site."""
+    """Raise InputError, and approve nothing, if the excerpt misdescribes the site."""
     subscription = replace(revision.subscription, file_digest=revision.file_digest)
     if revision.excerpt is None:
-        _revoke_unlisted_approvals(files, None)
+        _revoke_unlisted_approvals(files, set())
     else:
-        excerpt = review_manifest(files, revision.excerpt)
-        consented = list_consented_fingerprints(files, excerpt, subscription.accept_neighbors)
+        if subscription.is_card_restored:
+            subscription = _adopt_listed_address(files, revision.excerpt, subscription)
+        excerpt, consented = review_revision(files, revision)
         if not _is_installed(files, excerpt, consented.union(approved)):
             install_manifest(files, excerpt, consented.union(approved))
         subscription = _schedule_key_switch(files, excerpt, subscription)
+        if revision.file_digest != revision.subscription.file_digest:
+            subscription = _compare_card(files, excerpt, subscription)
     _save_subscription(files, subscription)
 
 
-def follow_revision(files: Path, data: bytes) -> InputError | None:
+def follow_revision(files: Path, data: bytes) -> InputError | OSError | None:
     """Apply the file with no further consent. Return why only its removals were applied, if so."""
     if (subscription := read_subscription(files)) is None:
         return None
     revision = verify_revision(files, data, subscription)
     try:
         install_revision(files, revision, ())
-    except InputError as error:  # raising it would discard a replicated site's edit
-        _revoke_unlisted_approvals(files, revision.excerpt)
-        _save_subscription(files, revision.subscription)
+    except (InputError, OSError) as error:  # raising it would discard a replicated site's edit
+        listed = list_neighbor_fingerprints(revision.excerpt, read_card(files / CARD_FILE).site_id)
+        restriction = {"is_restricted": True, "listed_fingerprints": tuple(sorted(listed))}
+        _save_subscription(files, replace(revision.subscription, file_digest="", **restriction))
+        with suppress(InputError, OSError):  # site.toml itself may be the cause
+            _revoke_unlisted_approvals(files, listed)
         return error
     return None
 
@@ -142,17 +181,43 @@ def _is_installed(files: Path, excerpt: Manifest, fingerprints: set[str]) -> boo
     )
 
 
-def _revoke_unlisted_approvals(files: Path, excerpt: Manifest | None) -> None:
-    settings, approved = read_settings(files), {}
-    if excerpt and settings.site_id in excerpt.sites:
-        for neighbor_id in excerpt.sites[settings.site_id].neighbors:
-            neighbor = excerpt.sites[neighbor_id]
-            listed = set(map(compute_fingerprint, neighbor.certificates))
-            previous = settings.approved_fingerprints.get(neighbor_id, ())
-            if kept := tuple(fingerprint for fingerprint in previous if fingerprint in listed):
-                approved[neighbor_id] = kept
+def _revoke_unlisted_approvals(files: Path, listed: set[str]) -> None:
+    settings = read_settings(files)
+    approved = {
+        neighbor_id: kept
+        for neighbor_id, fingerprints in settings.approved_fingerprints.items()
+        if (kept := tuple(filter(listed.__contains__, fingerprints)))
+    }
     if approved != settings.approved_fingerprints:
         write_settings(files, replace(settings, approved_fingerprints=approved))
+
+
+def _adopt_listed_address(
+    files: Path, excerpt: Manifest, subscription: Subscription
+) -> Subscription:
+    """Give a restored card the address that the site has published since the backup."""
+    card = read_card(files / CARD_FILE)
+    entry = excerpt.sites.get(card.site_id)
+    joined_entry = read_manifest(files / MANIFEST_FILE).sites.get(card.site_id)
+    own, joined, listed = (
+        {name: getattr(item or card, name) for name in ADDRESS_FIELDS}
+        for item in (card, joined_entry, entry)
+    )
+    if own == joined != listed:
+        is_published = subscription.card_digest == compute_card_digest(files)
+        update_card(files, **listed)
+        if is_published:
+            return replace(subscription, card_digest=compute_card_digest(files))
+    return subscription
+
+
+def _compare_card(files: Path, excerpt: Manifest, subscription: Subscription) -> Subscription:
+    """Have the card sent again if `excerpt` has another one, unless the own one is a backup's."""
+    card = read_card(files / CARD_FILE)
+    entry = excerpt.sites[card.site_id]
+    if card.build_entry(entry.neighbors) != entry and not subscription.is_card_restored:
+        return replace(subscription, card_digest="")
+    return replace(subscription, is_card_restored=False)
 
 
 def _schedule_key_switch(

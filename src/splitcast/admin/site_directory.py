@@ -13,6 +13,7 @@ from splitcast.region.certificates import (
     generate_peer_identity,
     read_certificate,
 )
+from splitcast.region.manifest import Manifest
 from splitcast.region.manifest_file import MAX_ENDORSEMENT_COUNT, validate_host, validate_site
 from splitcast.region.membership import CARD_FILE, CARD_VERSION, SiteCard, read_card
 from splitcast.region.signatures import endorse_certificate
@@ -37,7 +38,13 @@ from splitcast.settings.site_files import lock_site_files
 from splitcast.storage.common.commit_marker import link_memory_copy
 from splitcast.storage.common.lock import is_site_running
 from splitcast.storage.steps.checkpoints import initialize_checkpoints
-from splitcast.system.files import PRIVATE_MODE, replace_file, sync_directory, write_toml
+from splitcast.system.files import (
+    PRIVATE_MODE,
+    rename_file,
+    replace_file,
+    sync_directory,
+    write_toml,
+)
 from splitcast.system.priority import (
     WorkerPriority,
     lower_thread_priority,
@@ -140,13 +147,24 @@ def finish_certificate_rotation(directory: Path) -> str:
     return _switch_identity(directory)
 
 
+def adopt_listed_key(directory: Path, manifest: Manifest) -> None:
+    """Finish a rotation that `manifest` shows as finished, as after a restore or a crash."""
+    if not (directory / NEXT_IDENTITY_FILE).exists() or not is_rotation_pending(directory):
+        return
+    entry = manifest.sites.get(read_card(directory / CARD_FILE).site_id)
+    current, following = (
+        read_certificate(directory / name) for name in (IDENTITY_FILE, NEXT_IDENTITY_FILE)
+    )
+    if entry and following in entry.certificates and current not in entry.certificates:
+        _switch_identity(directory)
+
+
 def _switch_identity(directory: Path, **card_changes: Any) -> str:
     certificate = read_certificate(next_path := directory / NEXT_IDENTITY_FILE)
     write_settings(directory, replace_derived_token(directory, read_settings(directory)))
     update_card(directory, certificates=(certificate,), **card_changes)
     link_memory_copy(directory)
-    next_path.replace(directory / IDENTITY_FILE)
-    sync_directory(directory)
+    rename_file(next_path, directory / IDENTITY_FILE)
     return certificate
 
 

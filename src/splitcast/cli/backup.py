@@ -25,7 +25,7 @@ from splitcast.cli.options import (
 from splitcast.cli.restore_report import DifferenceReport
 from splitcast.cli.signals import interrupt_on_termination
 from splitcast.ingest.samples.timestamps import format_timestamp
-from splitcast.settings.site_configuration import SETTINGS_FILE
+from splitcast.settings.site_configuration import SETTINGS_FILE, SUBSCRIPTION_FILE
 from splitcast.storage.backup.backup_file import (
     BackupIndex,
     create_backup,
@@ -138,6 +138,16 @@ def _restore_directory(
             "`splitcast site token` prints the new tokens; approve the neighbors with `splitcast "
             f"site join {quoted_directory} MANIFEST_OR_URL`. If nothing was revoked, restore with "
             f"--restore-access into a directory without {SETTINGS_FILE}."
+        )
+    is_following = (directory / SUBSCRIPTION_FILE).exists() and not dry_run
+    if is_following and {SETTINGS_FILE, SUBSCRIPTION_FILE}.intersection(result.restored_files):
+        click.echo(
+            "The site follows signed revisions, and its first poll applies the later removals."
+            + (
+                ""
+                if restore_access
+                else " It has no policy until you join with --accept-neighbors."
+            )
         )
     if not dry_run:
         click.echo(

@@ -10,7 +10,13 @@ from msgspec.structs import replace
 
 from splitcast.admin.document_editing import edit_site, read_site
 from splitcast.admin.membership_refresh import sign_card
-from splitcast.admin.site_directory import create_settings, initialize_site_directory, update_card
+from splitcast.admin.signed_revisions import ADDRESS_FIELDS
+from splitcast.admin.site_directory import (
+    adopt_listed_key,
+    create_settings,
+    initialize_site_directory,
+    update_card,
+)
 from splitcast.cli.options import (
     EXISTING_FILE,
     NEW_DIRECTORY,
@@ -32,6 +38,7 @@ from splitcast.errors import InputError
 from splitcast.region.card_requests import decode_invitation, send_request
 from splitcast.region.certificates import is_missing_api_host
 from splitcast.region.detector_details import DetectorDetails, write_detector_details
+from splitcast.region.detector_ids import build_aliases
 from splitcast.region.documents import get_document_directory
 from splitcast.region.downloads import is_url
 from splitcast.region.fingerprints import compute_fingerprint
@@ -40,6 +47,7 @@ from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
 from splitcast.region.membership import CARD_FILE, SiteCard, read_card
 from splitcast.region.own_detectors import list_foreign_detectors
 from splitcast.region.topology_files import read_detectors
+from splitcast.schema.problems import join_names
 from splitcast.settings.approval import (
     Recipient,
     install_manifest,
@@ -58,7 +66,7 @@ from splitcast.settings.site_configuration import (
     read_settings,
     write_settings,
 )
-from splitcast.settings.subscription import read_subscription
+from splitcast.settings.subscription import read_subscription, update_subscription
 from splitcast.system.files import sync_directory
 
 DETECTORS_HELP = (
@@ -258,6 +266,8 @@ def update_site(directory: Path, detectors: Path | None, qualify_ids: bool, **ad
 
     def update_files(files: Path) -> tuple[SiteCard, list[str]]:
         update_card(files, **changes)
+        if not changes.keys().isdisjoint(ADDRESS_FIELDS):
+            update_subscription(files, is_card_restored=False)
         if detectors:
             write_detector_details(files, details, changes["detectors"])
         card, path = read_card(files / CARD_FILE), files / MANIFEST_FILE
@@ -265,6 +275,12 @@ def update_site(directory: Path, detectors: Path | None, qualify_ids: bool, **ad
         return card, list_foreign_detectors(read_manifest(path), card) if is_checked else []
 
     card, foreign_ids = edit_site(directory, update_files)
+    kept_ids = {*card.detectors, *build_aliases(card.detectors, card.site_id)}
+    if retired_ids := [key for key in previous_card.detectors if key not in kept_ids]:
+        click.echo(
+            f"Retired {len(retired_ids):,} of {len(previous_card.detectors):,} detectors: "
+            f"{join_names(retired_ids, 5)}. If you list them again, their links return too."
+        )
     if foreign_ids:
         click.echo(
             f"A neighbor has a detector {foreign_ids[0]!r} too, so this site does not use its own. "
@@ -331,6 +347,7 @@ def join_region(
 
     def install_files(files: Path) -> None:
         install_manifest(files, _review_newer_manifest(files, manifest), selected)
+        update_subscription(files, is_restricted=False, listed_fingerprints=())
         if stop_following:
             (files / SUBSCRIPTION_FILE).unlink(missing_ok=True)
             sync_directory(files)
@@ -340,6 +357,7 @@ def join_region(
 
 def _review_newer_manifest(files: Path, manifest: Manifest) -> Manifest:
     """Like review_manifest, but refuse an older revision, which may list removed members."""
+    adopt_listed_key(files, manifest)
     path, excerpt = files / MANIFEST_FILE, review_manifest(files, manifest)
     if path.exists() and manifest.revision < (joined_revision := read_manifest(path).revision):
         raise InputError(

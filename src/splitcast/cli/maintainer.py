@@ -28,7 +28,7 @@ from splitcast.region.signed_files import (
 from splitcast.region.topology_files import read_links
 from splitcast.registrar.http_server import RegistrarServer
 from splitcast.registrar.service import Registrar
-from splitcast.registrar.state import OpenInvitation, read_state, write_state
+from splitcast.registrar.state import OpenInvitation, read_state, record_revision, write_state
 from splitcast.schema.problems import join_names
 from splitcast.settings.site_configuration import LOOPBACK_HOSTS, format_address
 from splitcast.system.logs import configure_logging
@@ -57,7 +57,9 @@ def publish_revision(manifest_path: Path, directory: Path, validity_days: int) -
     key_path = get_key_path(manifest_path)
     had_key = key_path.exists()
     publisher = RevisionPublisher(manifest_path, directory, validity_days)
-    revision, site_ids = publisher.publish_manifest(manifest, read_state(manifest_path).url)
+    (state := read_state(manifest_path)).require_current(manifest_path, manifest)
+    revision, site_ids = publisher.publish_manifest(manifest, state.url)
+    record_revision(manifest_path, revision)
     if not had_key:
         click.echo(f"Created the maintainer's key {key_path}. Keep it secret, and keep a copy.")
     click.echo(f"Revision {revision}; new files for: {join_names(site_ids, 10) or 'no site'}")
@@ -75,12 +77,16 @@ def rotate_maintainer_key(manifest_path: Path, stolen: bool) -> None:
     """Replace the maintainer's key. Sites trust only the new one once they have polled."""
     key_path = get_key_path(manifest_path)
     key = generate_maintainer_key(None if stolen else read_maintainer_key(key_path))
-    if stolen and (state := read_state(manifest_path)).invitations:
+    if stolen:
         # Each names the stolen key as the trusted one, and a thief may have added some.
-        click.echo(f"Canceled the open invitations of: {join_names(list(state.invitations), 20)}")
-        state.invitations.clear()
+        if invited_ids := list((state := read_state(manifest_path)).invitations):
+            click.echo(f"Canceled the open invitations of: {join_names(invited_ids, 20)}")
+        # A thief may also have removed members and raised the revision, which --trust resets.
+        state.invitations, state.card_revisions, state.last_revision = {}, {}, 0
+        state.removed_fingerprints = []
         write_state(manifest_path, state)
     write_maintainer_key(key_path, key)
+    click.echo(f"Make a new copy of {key_path}, since earlier ones no longer work.")
     click.echo(f"Fingerprint: {key.fingerprint}")
     click.echo(
         "Publish to an empty directory, and give every operator this fingerprint for `site join`."

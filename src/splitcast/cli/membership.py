@@ -11,14 +11,22 @@ from splitcast.cli.options import EXISTING_FILE
 from splitcast.errors import InputError
 from splitcast.region import membership
 from splitcast.region.certificates import validate_identities
+from splitcast.region.fingerprints import compute_fingerprint
 from splitcast.region.link_suggestions import suggest_links
 from splitcast.region.manifest import Manifest, compute_manifest_digest
 from splitcast.region.manifest_file import read_manifest, write_manifest
-from splitcast.region.publishing import get_key_path
+from splitcast.region.publishing import get_key_path, require_revision
 from splitcast.region.table import escape_formula
 from splitcast.region.topology import extract_site_manifests
 from splitcast.region.topology_files import read_links
-from splitcast.registrar.state import cancel_invitation
+from splitcast.registrar.retained_links import apply_cards, qualify_waiting_links
+from splitcast.registrar.state import (
+    RegistrarState,
+    cancel_invitation,
+    read_state,
+    record_revision,
+    write_state,
+)
 from splitcast.schema.problems import join_names
 from splitcast.system.files import lock_file
 
@@ -52,17 +60,20 @@ def add_sites(
     """Add or update sites from their public cards."""
     if not links and (replace_links or not card_paths):
         raise click.UsageError("pass at least one CARD, or --links; --replace-links needs --links")
-    manifest = previous = read_manifest(manifest_path)
-    cards, errors = [], []
+    manifest = previous = _read_current_manifest(manifest_path)
+    state, cards, errors = read_state(manifest_path), [], []
     for card_path in card_paths:
         try:
-            cards.append(membership.read_card(card_path))
+            state.require_unrevoked(card := membership.read_card(card_path))
+            cards.append(card)
         except InputError as error:
             errors.append(str(error))
     last_cards = {card.site_id: card for card in cards}.values()
     if not replace_identity:
         errors += membership.list_identity_conflicts(manifest, cards)
-    manifest = membership.add_sites(membership.update_detectors(manifest, last_cards), cards)
+    manifest = apply_cards(previous, last_cards, state)
+    qualify_waiting_links(previous, last_cards, state)
+    state.admit_keys(last_cards)
     errors += membership.list_id_collisions(manifest)
     try:
         given_links = read_links(links, membership.get_detector_owners(manifest)) if links else ()
@@ -76,6 +87,8 @@ def add_sites(
     other_ends = {(link.from_detector, link.to_detector) for link in manifest.links} - given_ends
     if replace_links:
         manifest = membership.remove_links(manifest, other_ends)
+        state.retired_links = []
+    _save_state(manifest_path, state)
     _save_change(manifest_path, previous, manifest)
     if links and other_ends and not replace_links:
         click.echo(
@@ -89,7 +102,7 @@ def add_sites(
 @click.argument("ends", metavar="FROM_DETECTOR TO_DETECTOR", nargs=2)
 def remove_link(manifest_path: Path, ends: tuple[str, str]) -> None:
     """Remove a road link. Two sites that lose their last link stop being neighbors."""
-    previous = read_manifest(manifest_path)
+    previous = _read_current_manifest(manifest_path)
     _save_change(manifest_path, previous, membership.remove_links(previous, {ends}))
 
 
@@ -136,12 +149,16 @@ def print_link_suggestions(manifest_path: Path, max_distance_m: float) -> None:
 @click.argument("site_id")
 def remove_site(manifest_path: Path, site_id: str) -> None:
     """Remove a site with its detectors and links, and cancel its open invitation."""
-    previous = read_manifest(manifest_path)
+    previous = _read_current_manifest(manifest_path)
     if cancel_invitation(manifest_path, site_id):
         click.echo(f"The open invitation of {site_id} is canceled.")
         if site_id not in previous.sites:
             return
     _save_change(manifest_path, previous, membership.remove_site(previous, site_id))
+    state = read_state(manifest_path)
+    state.removed_fingerprints += map(compute_fingerprint, previous.sites[site_id].certificates)
+    state.retired_links = [item for item in state.retired_links if site_id not in item.site_ids]
+    _save_state(manifest_path, state)
 
 
 @click.command()
@@ -149,9 +166,12 @@ def remove_site(manifest_path: Path, site_id: str) -> None:
 @click.argument("site_id")
 def revoke_site_keys(manifest_path: Path, site_id: str) -> None:
     """Withdraw a site's stolen or lost keys. It keeps its detectors, links and neighbors."""
-    previous = read_manifest(manifest_path)
+    previous = _read_current_manifest(manifest_path)
     cancel_invitation(manifest_path, site_id)
     _save_change(manifest_path, previous, membership.revoke_site_keys(previous, site_id))
+    state = read_state(manifest_path)
+    state.revoked_fingerprints += map(compute_fingerprint, previous.sites[site_id].certificates)
+    _save_state(manifest_path, state)
 
 
 @click.command()
@@ -159,7 +179,7 @@ def revoke_site_keys(manifest_path: Path, site_id: str) -> None:
 @click.argument("edge", metavar="SITE_A SITE_B", nargs=2)
 def connect_sites(manifest_path: Path, edge: tuple[str, str]) -> None:
     """Make two sites neighbors."""
-    previous = read_manifest(manifest_path)
+    previous = _read_current_manifest(manifest_path)
     _save_change(manifest_path, previous, membership.change_edges(previous, added=[edge]))
 
 
@@ -168,13 +188,26 @@ def connect_sites(manifest_path: Path, edge: tuple[str, str]) -> None:
 @click.argument("edge", metavar="SITE_A SITE_B", nargs=2)
 def disconnect_sites(manifest_path: Path, edge: tuple[str, str]) -> None:
     """Remove the edge between two neighbors."""
-    previous = read_manifest(manifest_path)
+    previous = _read_current_manifest(manifest_path)
     _save_change(manifest_path, previous, membership.change_edges(previous, removed=[edge]))
+
+
+def _read_current_manifest(path: Path) -> Manifest:
+    """A change of an outdated copy would give it a current revision."""
+    require_revision(path, manifest := read_manifest(path), read_state(path).last_revision)
+    return manifest
+
+
+def _save_state(path: Path, state: RegistrarState) -> None:
+    if state != read_state(path):
+        write_state(path, state)
 
 
 def _save_change(path: Path, previous: Manifest, manifest: Manifest) -> None:
     manifest = membership.advance_revision(previous, manifest)
     write_manifest(path, manifest)
+    if is_signed := get_key_path(path).exists():
+        record_revision(path, manifest.revision)
     link_count, previous_count = len(manifest.links), len(previous.links)
     click.echo(f"Revision {manifest.revision}: {link_count:,} links, {previous_count:,} before")
     previous_excerpts = extract_site_manifests(previous)
@@ -184,7 +217,6 @@ def _save_change(path: Path, previous: Manifest, manifest: Manifest) -> None:
         if site_id not in previous_excerpts
         or compute_manifest_digest(excerpt) != compute_manifest_digest(previous_excerpts[site_id])
     ]
-    is_signed = get_key_path(path).exists()
     if is_signed:
         click.echo(f"It concerns: {join_names(affected_ids, 20) or 'no listed site'}")
         click.echo("A running registrar publishes it. Otherwise run `splitcast region publish`.")

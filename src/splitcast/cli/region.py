@@ -41,6 +41,7 @@ from splitcast.region.manifest_file import write_manifest
 from splitcast.region.membership import get_detector_owners
 from splitcast.region.parameters import create_parameters, list_public_holidays
 from splitcast.region.topology import build_manifest, read_topology
+from splitcast.registrar.state import get_state_path
 from splitcast.schema.quantities import UNITS, UNSPECIFIED_UNIT, Quantity
 from splitcast.schema.readings import ReadingBlock
 from splitcast.simulation.topology import generate_topology
@@ -199,6 +200,10 @@ def initialize_region(manifest_path: Path, **fields: Any) -> None:
     """Write an empty manifest for independent operators to join."""
     if manifest_path.exists():
         raise InputError(f"{manifest_path} already exists; choose a new file")
+    if (state_path := get_state_path(manifest_path)).exists():
+        raise InputError(
+            f"{state_path} belongs to an earlier manifest; move it, or choose a new name"
+        )
     if fields["time_zone"] is None:
         raise click.UsageError(MISSING_TIME_ZONE_MESSAGE)
     manifest = Manifest(parameters=create_parameters(**fields), sites={}, links=())

@@ -15,7 +15,7 @@ from splitcast.admin.membership_refresh import refresh_membership
 from splitcast.admin.signed_revisions import (
     VerifiedRevision,
     install_revision,
-    list_consented_fingerprints,
+    review_revision,
     verify_revision,
 )
 from splitcast.cli.options import directory_argument
@@ -33,7 +33,6 @@ from splitcast.settings.approval import (
     Recipient,
     install_manifest,
     list_recipients,
-    review_manifest,
 )
 from splitcast.settings.site_configuration import load_site_configuration, read_settings
 from splitcast.settings.subscription import (
@@ -44,7 +43,7 @@ from splitcast.settings.subscription import (
     Subscription,
     compute_card_digest,
     read_subscription,
-    write_subscription,
+    update_subscription,
 )
 
 CONSENT_OPTIONS = (
@@ -141,9 +140,7 @@ def join_signed_region(
     def review_files(files: Path) -> list[Recipient]:
         if (revision := verify_files(files)).excerpt is None:
             raise InputError(f"the maintainer has removed site {site_id!r} from the region")
-        excerpt = review_manifest(files, revision.excerpt)
-        accepts_all = revision.subscription.accept_neighbors
-        consented = list_consented_fingerprints(files, excerpt, accepts_all)
+        excerpt, consented = review_revision(files, revision)
         return [
             dataclasses.replace(item, state="approved")
             if item.state == "new" and item.fingerprint in consented
@@ -170,9 +167,8 @@ def publish_card(directory: Path, instruction: str) -> bool:
 
     def mark_unpublished(files: Path) -> Subscription | None:
         """After a restore, the manifest may have a newer card than the one that was last sent."""
-        if subscription := read_subscription(files):
-            write_subscription(files, replace(subscription, card_digest=""))
-        return subscription
+        update_subscription(files, card_digest="")
+        return read_subscription(files)
 
     subscription = edit_site(directory, mark_unpublished)
     if not (subscription and subscription.registrar_url) or subscription.is_removed:
@@ -199,10 +195,10 @@ def approve_neighbors(directory: Path, fingerprints: tuple[str, ...], yes: bool)
         if (subscription := read_subscription(files)) and subscription.is_removed:
             raise InputError("the maintainer has removed this site from the region")
         configuration = load_site_configuration(files)
-        if subscription and subscription.revision > configuration.manifest.revision:
+        if subscription and subscription.has_uninstalled_revision(configuration.manifest):
             raise InputError(
-                f"revision {subscription.revision} is refused, and may remove a recipient; "
-                "`splitcast site refresh` shows the cause"
+                f"revision {subscription.revision} is refused, or this site is restored, so the "
+                "manifest may list a removed neighbor; run `splitcast site refresh` first"
             )
         return list_recipients(configuration.settings, configuration.manifest)
 

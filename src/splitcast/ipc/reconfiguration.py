@@ -14,7 +14,12 @@ from splitcast.engine.model_settings import parse_model_settings
 from splitcast.errors import InputError, SplitcastError, StoreRemovedError
 from splitcast.region.parameters import validate_parameter_change
 from splitcast.schema.problems import Problem
-from splitcast.settings.site_configuration import SiteConfiguration, SiteSettings, select_peers
+from splitcast.settings.site_configuration import (
+    SETTINGS_FILE,
+    SiteConfiguration,
+    SiteSettings,
+    select_peers,
+)
 
 CONFIGURATION_REJECTED = Problem(
     "configuration_rejected",
@@ -35,9 +40,13 @@ def watch_directory(directory: Path, file_events: int = fcntl.DN_MODIFY) -> Iter
     Unlike inotify, which allows a user 128 instances, dnotify serves any number of sites.
     """
     with ExitStack() as stack:
-        with suppress(OSError):  # the server also polls, for the targets of symbolic links
-            stack.callback(os.close, descriptor := os.open(directory, os.O_RDONLY))
-            fcntl.fcntl(descriptor, fcntl.F_NOTIFY, file_events | ENTRY_EVENTS | fcntl.DN_MULTISHOT)
+        # site.toml may be a symbolic link. The server also polls, for links that are made later.
+        settings_directory = os.path.dirname(os.path.realpath(directory / SETTINGS_FILE))
+        for path in {os.path.realpath(directory), settings_directory}:
+            with suppress(OSError):
+                stack.callback(os.close, descriptor := os.open(path, os.O_RDONLY))
+                events = file_events | ENTRY_EVENTS | fcntl.DN_MULTISHOT
+                fcntl.fcntl(descriptor, fcntl.F_NOTIFY, events)
         yield
 
 

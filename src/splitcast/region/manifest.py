@@ -6,6 +6,7 @@ from typing import Annotated
 from msgspec import Meta, Struct, json, to_builtins
 from msgspec.structs import replace
 
+from splitcast.region.fingerprints import compute_fingerprint
 from splitcast.schema.quantities import (
     UNITS,
     UNSPECIFIED_UNIT,
@@ -66,6 +67,14 @@ class LocalManifest(Manifest, frozen=True, kw_only=True):
 
 def get_published_manifest(manifest: Manifest) -> Manifest:
     return manifest.published if isinstance(manifest, LocalManifest) else manifest
+
+
+def list_neighbor_fingerprints(manifest: Manifest | None, site_id: str) -> set[str]:
+    """Return none if there is no `manifest`, or if it does not list `site_id`."""
+    if manifest is None or site_id not in manifest.sites:
+        return set()
+    neighbors = (manifest.sites[key] for key in manifest.sites[site_id].neighbors)
+    return {compute_fingerprint(pem) for entry in neighbors for pem in entry.certificates}
 
 
 def compute_manifest_digest(manifest: Manifest) -> str:

@@ -1,7 +1,7 @@
 """Public site cards, and the manifest changes that add, connect and remove sites."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from pathlib import Path
 
 from msgspec import Struct
@@ -55,22 +55,31 @@ def get_detector_owners(manifest: Manifest) -> dict[str, str]:
     return {key: site_id for site_id, site in manifest.sites.items() for key in site.detectors}
 
 
-def update_detectors(manifest: Manifest, cards: Collection[SiteCard]) -> Manifest:
-    """Move links and coordinates to the ids that `cards` qualify, then add the cards' coordinates.
-
-    Call it once before `add_sites`, while each id in `manifest` still has its former owner.
-    """
-    ids = {
+def map_qualified_ids(manifest: Manifest, cards: Iterable[SiteCard]) -> dict[str, str]:
+    """Return the new id of each detector of `manifest` that its site's card qualifies."""
+    return {
         key: qualified_id
         for card in cards
         if card.site_id in manifest.sites
         for key, qualified_id in build_aliases(card.detectors, card.site_id).items()
         if key in manifest.sites[card.site_id].detectors
     }
-    links = tuple(
+
+
+def rename_links(links: Iterable[Link], ids: Mapping[str, str]) -> tuple[Link, ...]:
+    return tuple(
         Link(ids.get(source, source), ids.get(target, target), distance_m)
-        for source, target, distance_m in map(astuple, manifest.links)
+        for source, target, distance_m in map(astuple, links)
     )
+
+
+def update_detectors(manifest: Manifest, cards: Collection[SiteCard]) -> Manifest:
+    """Move links and coordinates to the ids that `cards` qualify, then add the cards' coordinates.
+
+    Call it once before `add_sites`, while each id in `manifest` still has its former owner.
+    """
+    ids = map_qualified_ids(manifest, cards)
+    links = rename_links(manifest.links, ids)
     coordinates = {ids.get(key, key): value for key, value in manifest.coordinates.items()}
     for card in cards:
         coordinates |= {

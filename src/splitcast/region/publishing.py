@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from splitcast.errors import InputError
 from splitcast.region.downloads import RELAY_MEMBERS_FILE, SITES_DIRECTORY, get_site_file_name
-from splitcast.region.manifest import MANIFEST_VERSION, Manifest
+from splitcast.region.manifest import MANIFEST_VERSION, Manifest, list_neighbor_fingerprints
 from splitcast.region.manifest_file import write_manifest
 from splitcast.region.signatures import extract_public_key
 from splitcast.region.signed_files import (
@@ -45,6 +45,16 @@ def get_key_path(manifest_path: Path) -> Path:
     return manifest_path.with_name(f"{manifest_path.stem}.maintainer-key")
 
 
+def require_revision(path: Path, manifest: Manifest, last_revision: int) -> None:
+    """Refuse an earlier version of the manifest, which may lack a removal."""
+    if manifest.revision < last_revision:
+        raise InputError(
+            f"{path} has revision {manifest.revision}, but revision {last_revision} is published "
+            "or saved, so the file is an outdated copy. Put the current one back. If that is lost, "
+            f"repeat the later changes in the file, and set `revision = {last_revision}` in it"
+        )
+
+
 class RevisionPublisher:
     """Publishes one manifest to one directory. The caller holds the manifest's lock."""
 
@@ -67,11 +77,18 @@ class RevisionPublisher:
         self._load_file(RELAY_MEMBERS_FILE, RelayMembers)
         if paths and not self._files:
             raise InputError(
-                f"the files in {directory} are not signed with {key_path}; restore that key, or "
-                "publish to an empty directory, after which every site must join with --trust again"
+                f"the files in {directory} are not signed with {key_path}; restore that key from "
+                "a copy that is newer than its last rotation. Or run `splitcast region rotate-key "
+                "--stolen` and publish to an empty directory, after which every site must join "
+                "with --trust again"
             )
         if not has_key:
             write_maintainer_key(key_path, self.key)
+
+    @property
+    def last_revision(self) -> int:
+        """The highest one that is published, or -1."""
+        return max((file.content.revision for file in self._files.values()), default=-1)
 
     def publish_manifest(self, manifest: Manifest, registrar_url: str) -> tuple[int, list[str]]:
         """Return the published revision, and the sites whose file was written."""
@@ -79,12 +96,8 @@ class RevisionPublisher:
         published = [file.content for file in self._files.values()]
         if any(content.region_id != manifest.parameters.region_id for content in published):
             raise InputError(f"{self._directory} has the files of another region; choose another")
-        last_revision = max((content.revision for content in published), default=-1)
-        if manifest.revision < last_revision:
-            raise InputError(
-                f"{self._manifest_path} has revision {manifest.revision}, but revision "
-                f"{last_revision} is published; to take a change back, make a new revision"
-            )
+        last_revision = self.last_revision
+        require_revision(self._manifest_path, manifest, last_revision)
         contents = self._build_contents(manifest, registrar_url)
         changed_names = {name for name in contents if self._is_changed(name, contents[name])}
         revision = max(manifest.revision, last_revision + bool(changed_names))
@@ -102,7 +115,8 @@ class RevisionPublisher:
             else:
                 content = replace(content, revision=revision)
             signed_at = max(now, previous.content.signed_at + 1 if previous else 0)
-            updates[name] = replace(content, signed_at=signed_at, expires_at=now + self._validity_s)
+            content = replace(content, signed_at=signed_at, expires_at=now + self._validity_s)
+            updates[name] = _add_withdrawals(previous.content, content) if previous else content
         (self._directory / SITES_DIRECTORY).mkdir(parents=True, exist_ok=True)
         with ThreadPoolExecutor(WRITER_COUNT) as executor:
             list(executor.map(self._write_file, updates, updates.values()))
@@ -125,7 +139,9 @@ class RevisionPublisher:
             return True
         previous = replace(self._files[name].content, revision=0, signed_at=0, expires_at=0)
         if isinstance(previous, SiteRevision) and isinstance(content, SiteRevision):
-            previous = replace(previous, removal_revision=content.removal_revision)
+            previous = replace(
+                previous, removal_revision=content.removal_revision, withdrawal_times={}
+            )
         return previous != content
 
     def _build_contents(self, manifest: Manifest, registrar_url: str) -> dict[str, SignedContent]:
@@ -162,6 +178,14 @@ def list_relay_members(manifest: Manifest) -> dict[str, RelayMember]:
             public_keys = tuple(map(extract_public_key, site.certificates))
             members[site_id] = RelayMember(public_keys, neighbors)
     return members
+
+
+def _add_withdrawals(previous: SignedContent, content: SignedContent) -> SignedContent:
+    if not (isinstance(previous, SiteRevision) and isinstance(content, SiteRevision)):
+        return content
+    before, after = (list_neighbor_fingerprints(x.excerpt, x.site_id) for x in (previous, content))
+    added_times = dict.fromkeys(sorted(before - after), content.signed_at)
+    return replace(content, withdrawal_times=previous.withdrawal_times | added_times)
 
 
 def _list_fingerprints(key: MaintainerKey) -> tuple[str, ...]:

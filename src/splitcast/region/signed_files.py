@@ -7,7 +7,7 @@ of that chain can verify the file, and from then on trusts only the last key.
 
 import hashlib
 from pathlib import Path
-from typing import ClassVar, TypeVar
+from typing import ClassVar, NamedTuple, TypeVar
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -31,6 +31,10 @@ class SignedContent(Struct, frozen=True, kw_only=True):
     signed_at: int = 0  # Unix seconds; it orders the files of one revision
     expires_at: int = 0
 
+    @property
+    def version(self) -> "FileVersion":
+        return FileVersion(self.revision, self.signed_at)
+
 
 class SiteRevision(SignedContent, frozen=True, kw_only=True):
     """What one site needs of a revision. The excerpt's own revision numbers are 0."""
@@ -41,6 +45,23 @@ class SiteRevision(SignedContent, frozen=True, kw_only=True):
     registrar_url: str = ""
     excerpt: Manifest | None  # None after the site's removal
     removal_revision: Revision = 0
+    # By fingerprint, the `signed_at` of the last file that dropped a neighbor's certificate. If a
+    # file lists that certificate again without this entry, its publisher has lost the removal.
+    withdrawal_times: dict[str, int] = {}
+
+
+class FileVersion(NamedTuple):
+    revision: int
+    signed_at: int
+
+    def is_superseded(self, applied: "FileVersion", maximum: "FileVersion") -> bool:
+        """`maximum` has the highest value of each field among all files that a reader has applied.
+
+        A lower revision with a later signature is from a maintainer's restored directory.
+        """
+        is_renewal = self.revision == applied.revision and self.signed_at >= applied.signed_at
+        is_newer = self.revision > maximum.revision or self.signed_at > maximum.signed_at
+        return not (is_renewal or is_newer)
 
 
 class RelayMember(Struct, frozen=True):

@@ -1,7 +1,7 @@
 """Decides which cards enter the manifest, and adds the links and edges of their invitations."""
 
 import ssl
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 import msgspec
 from msgspec import json
@@ -15,6 +15,7 @@ from splitcast.region.manifest import Manifest
 from splitcast.region.manifest_file import validate_site
 from splitcast.region.membership import SiteCard
 from splitcast.region.signatures import extract_public_key, is_signed
+from splitcast.registrar.retained_links import apply_cards, qualify_waiting_links
 from splitcast.registrar.state import Connections, RegistrarState
 
 MAX_CERTIFICATE_COUNT = 2
@@ -58,7 +59,8 @@ def authenticate_request(
             "the invitation is used, replaced or unknown; ask the maintainer for a new one"
             if signed.invitation_signature
             else f"the manifest lists no such key for site {card.site_id!r:.80}; ask the "
-            "maintainer for an invitation, and run `splitcast site enroll`"
+            "maintainer for an invitation, and run `splitcast site enroll`. If the key is revoked, "
+            "first run `splitcast site rotate-certificate --stolen`"
         )
     is_current = request.region_id and request.revision >= state.card_revisions.get(card.site_id, 0)
     if not (is_current or is_published(manifest, card)):
@@ -94,23 +96,34 @@ class CardBatch:
         """Raise ForbiddenError or InputError, and change nothing, if the card is refused."""
         card = request.card
         authenticate_request(self._manifest, self._state, signed, request, now)
-        if self.cards.get(card.site_id) == card or is_published(self._manifest, card):
-            return  # a repetition, as from two replicas
-        if card.site_id in self.cards:
+        if self.cards.get(card.site_id, card) != card:
             raise InputError("another card of the site is being published; repeat the request")
+        if card.site_id in self.cards or is_published(self._manifest, card):
+            return  # a repetition, as from two replicas
         self._validate_card(card)
+        self._state.require_unrevoked(card)
         self.cards[card.site_id] = card
         self._detector_owners |= dict.fromkeys(card.detectors, card.site_id)
         fingerprints = map(compute_fingerprint, card.certificates)
         self._certificate_owners |= dict.fromkeys(fingerprints, card.site_id)
 
-    def build_manifest(self) -> Manifest:
-        """Return the next revision, and record it in the state."""
-        previous, cards = self._manifest, self.cards.values()
-        manifest = membership.add_sites(membership.update_detectors(previous, cards), cards)
-        manifest = _complete_enrollments(manifest, self._state)
-        manifest = membership.advance_revision(previous, manifest)
-        self._state.card_revisions |= dict.fromkeys(self.cards, manifest.revision)
+    def build_manifest(self, save_state: Callable[[], None]) -> Manifest:
+        """Return the next revision, and record it in the state.
+
+        `save_state` is called for changes of the state that must precede the manifest on disk.
+        """
+        previous, cards, state = self._manifest, self.cards.values(), self._state
+        earlier_links = state.retired_links, state.pending, state.link_sets
+        manifest = apply_cards(previous, cards, state)
+        qualify_waiting_links(previous, cards, state)
+        removed_fingerprints = state.removed_fingerprints
+        state.admit_keys(cards)
+        is_readmission = removed_fingerprints != state.removed_fingerprints
+        if is_readmission or earlier_links != (state.retired_links, state.pending, state.link_sets):
+            save_state()
+        manifest = membership.advance_revision(previous, _complete_enrollments(manifest, state))
+        state.card_revisions |= dict.fromkeys(self.cards, manifest.revision)
+        state.last_revision = manifest.revision
         return manifest
 
     def _validate_card(self, card: SiteCard) -> None:

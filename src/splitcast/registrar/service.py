@@ -6,6 +6,7 @@ import queue
 import time
 from concurrent.futures import Future
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -14,7 +15,7 @@ from splitcast.region.card_requests import CardRequest, SignedRequest
 from splitcast.region.certificates import validate_identities
 from splitcast.region.manifest import Manifest
 from splitcast.region.manifest_file import encode_manifest, read_manifest
-from splitcast.region.publishing import RevisionPublisher, get_key_path
+from splitcast.region.publishing import RevisionPublisher, get_key_path, require_revision
 from splitcast.registrar.admission import (
     CardBatch,
     ForbiddenError,
@@ -22,7 +23,7 @@ from splitcast.registrar.admission import (
     decode_request,
     list_enrolled_ids,
 )
-from splitcast.registrar.state import get_state_path, read_state, write_state
+from splitcast.registrar.state import get_state_path, read_state, record_revision, write_state
 from splitcast.system.files import lock_file, replace_file
 
 FILE_POLL_PERIOD_S = 0.5
@@ -91,6 +92,8 @@ class Registrar:
     def _apply_requests(self, requests: list[_WaitingRequest]) -> None:
         self._load_files()
         state, now = read_state(self._path), int(time.time())  # a copy, which the batch changes
+        require_revision(self._path, self._manifest, self._publisher.last_revision)
+        state.require_current(self._path, self._manifest)
         batch = CardBatch(self._manifest, state)
         for waiting in requests:
             try:
@@ -99,7 +102,7 @@ class Registrar:
                 waiting.outcome.set_exception(error)
         if batch.cards or list_enrolled_ids(self._manifest, state):
             # The manifest commits the batch. After a crash, the next batch completes the state.
-            self._save_manifest(batch.build_manifest())
+            self._save_manifest(batch.build_manifest(partial(write_state, self._path, state)))
             write_state(self._path, state)
             logger.info("cards accepted", extra={"site_ids": list(batch.cards)})
         self._publish_manifest()
@@ -128,6 +131,7 @@ class Registrar:
         if inputs == self._published_inputs and time.monotonic() < self._publication_time:
             return
         revision, site_ids = self._publisher.publish_manifest(self._manifest, self._url)
+        record_revision(self._path, revision)
         self._published_inputs = inputs
         self._publication_time = time.monotonic() + RENEWAL_PERIOD_S
         if site_ids:

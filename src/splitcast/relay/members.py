@@ -8,7 +8,7 @@ from splitcast.errors import InputError, SplitcastError
 from splitcast.region.downloads import RELAY_MEMBERS_FILE, download_file
 from splitcast.region.manifest_file import read_manifest
 from splitcast.region.publishing import list_relay_members
-from splitcast.region.signed_files import RelayMember, RelayMembers, verify_file
+from splitcast.region.signed_files import FileVersion, RelayMember, RelayMembers, verify_file
 from splitcast.system.files import replace_file
 
 
@@ -22,7 +22,7 @@ class SignedMembers:
     def __init__(self, url: str, fingerprint: str, cache_path: Path | None) -> None:
         self.content: RelayMembers | None = None
         self._url, self._fingerprint = f"{url}/{RELAY_MEMBERS_FILE}", fingerprint
-        self._cache_path = cache_path
+        self._cache_path, self._max_version = cache_path, FileVersion(0, 0)
         if cache_path:
             with suppress(SplitcastError, OSError):  # the first download replaces it
                 self._accept_file(cache_path.read_bytes())
@@ -39,8 +39,9 @@ class SignedMembers:
         content, fingerprints = verify_file(data, RelayMembers, self._fingerprint)
         if (known := self.content) and (
             content.region_id != known.region_id
-            or (content.revision, content.signed_at) < (known.revision, known.signed_at)
+            or content.version.is_superseded(known.version, self._max_version)
         ):
             raise InputError(f"{self._url} is older than the applied file, or of another region")
         self.content, self._fingerprint = content, fingerprints[-1]
+        self._max_version = FileVersion(*map(max, self._max_version, content.version))
         return content

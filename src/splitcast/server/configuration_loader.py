@@ -14,7 +14,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from splitcast.engine.model_settings import parse_model_settings
-from splitcast.errors import SplitcastError
+from splitcast.errors import InputError, SplitcastError
 from splitcast.ingest.samples.source import read_saved_descriptions
 from splitcast.ipc.reconfiguration import (
     apply_access_settings,
@@ -23,6 +23,7 @@ from splitcast.ipc.reconfiguration import (
 )
 from splitcast.region.detector_details import DETAILS_FILE, read_detector_details
 from splitcast.region.documents import get_document_directory
+from splitcast.settings.revocations import read_revocations
 from splitcast.settings.routes import read_routes
 from splitcast.settings.site_configuration import (
     LOCAL_SETTINGS,
@@ -31,12 +32,13 @@ from splitcast.settings.site_configuration import (
     SOURCES_FILE,
     SUBSCRIPTION_FILE,
     SiteConfiguration,
+    SiteSettings,
     get_configuration_version,
     load_site_configuration,
     read_settings,
     select_peers,
 )
-from splitcast.settings.subscription import read_subscription
+from splitcast.settings.subscription import read_subscription, restrict_peers
 from splitcast.system.caches import DeferredReadError, FileCache, FileRead
 
 MAX_PARSED_BYTES = 64 * 1024  # of one read; the TOML parser holds the GIL for 0.1 ms per KB
@@ -81,7 +83,7 @@ class ConfigurationLoader:
                 configuration = apply_access_settings(running, edited.settings)
             else:
                 # Access changes apply even if another file is invalid.
-                configuration = apply_access_settings(running, read_settings(running.directory))
+                configuration = apply_access_settings(running, _read_access_settings(running))
                 edited = load_site_configuration(running.directory, cache=self.cache)
             validate_change(running, edited)
             if edited.manifest == running.manifest:  # the other processes have that object
@@ -109,7 +111,14 @@ def load_documents(
         with _collect_error(errors):
             paths = [get_document_directory(directory) / name]
             documents[read_file] = cache.read_files(paths, read_file, directory)
-    return dataclasses.replace(configuration, documents=documents)
+    return restrict_peers(dataclasses.replace(configuration, documents=documents))
+
+
+def _read_access_settings(running: SiteConfiguration) -> SiteSettings:
+    try:
+        return read_settings(running.directory)
+    except InputError:  # which the load of the whole configuration reports
+        return read_revocations(running.directory, running.settings)
 
 
 def _load_replica_files(

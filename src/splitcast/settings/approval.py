@@ -106,9 +106,11 @@ def install_manifest(
     approved: dict[str, tuple[str, ...]] = {}
     for recipient in list_recipients(settings, excerpt):
         neighbor_id, fingerprint = recipient.site_id, recipient.fingerprint
-        is_selected = fingerprints is None or fingerprint in fingerprints
+        is_new = recipient.state == "new"
+        is_selected = fingerprint in fingerprints if fingerprints is not None else is_new
         was_approved = fingerprint in settings.approved_fingerprints.get(neighbor_id, ())
-        if was_approved or (recipient.state == "new" and is_selected):
+        if was_approved or is_selected:
             approved[neighbor_id] = (*approved.get(neighbor_id, ()), fingerprint)
-    write_settings(directory, replace(settings, approved_fingerprints=approved))
+    if approved != settings.approved_fingerprints:
+        write_settings(directory, replace(settings, approved_fingerprints=approved))
     write_manifest(directory / MANIFEST_FILE, excerpt)

@@ -1,5 +1,6 @@
 """membership.toml: whose signed revisions a site follows, and which one it has applied."""
 
+import dataclasses
 import hashlib
 import time
 from pathlib import Path
@@ -9,12 +10,14 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from splitcast.region.documents import get_document_directory
+from splitcast.region.fingerprints import compute_fingerprint
+from splitcast.region.manifest import Manifest
 from splitcast.region.membership import CARD_FILE
 from splitcast.schema.problems import Problem
 from splitcast.settings.site_configuration import SUBSCRIPTION_FILE, SiteConfiguration
 from splitcast.system.files import PRIVATE_MODE, read_toml, write_toml
 
-SUBSCRIPTION_VERSION = 1
+SUBSCRIPTION_VERSION = 2
 DEFAULT_POLL_INTERVAL_S = 20.0
 MIN_POLL_INTERVAL_S = 0.1
 MAX_POLL_INTERVAL_S = 86_400.0
@@ -56,9 +59,21 @@ class Subscription(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     expires_at: int = 0
     registrar_url: str = ""
     is_removed: bool = False
+    # If the last file is not completely installed, only `listed_fingerprints` are recipients.
+    is_restricted: bool = False
+    listed_fingerprints: tuple[str, ...] = ()
+    # Of all files so far. A maintainer's directory that is restored from a copy lacks these.
+    max_revision: int = 0
+    max_signed_at: int = 0
+    withdrawal_times: dict[str, int] = {}  # as in `SiteRevision`
     # Of the site's own changes.
     card_digest: str = ""  # of the last card that the registrar is known to have
     key_switch_time: float = 0.0  # when a published rotation finishes, in Unix seconds
+    is_card_restored: bool = False  # from a backup, so the manifest may have a newer address
+
+    def has_uninstalled_revision(self, joined: Manifest) -> bool:
+        """If so, the `joined` manifest may list a removed neighbor."""
+        return not self.is_removed and (self.is_restricted or self.revision > joined.revision)
 
     def is_key_switch_due(self) -> bool:
         return 0 < self.key_switch_time <= time.time()
@@ -85,12 +100,27 @@ def get_subscription(configuration: SiteConfiguration) -> Subscription | None:
 
 
 def write_subscription(directory: Path, subscription: Subscription) -> None:
+    subscription = replace(subscription, format_version=SUBSCRIPTION_VERSION)
     write_toml(directory / SUBSCRIPTION_FILE, subscription, PRIVATE_MODE)
 
 
-def end_consent_policy(directory: Path) -> None:
-    if subscription := read_subscription(directory):
-        write_subscription(directory, replace(subscription, accept_neighbors=False))
+def update_subscription(directory: Path, **changes: object) -> None:
+    """Write nothing if the site follows no revisions, or already has the values of `changes`."""
+    previous = read_subscription(directory)
+    if previous and (subscription := replace(previous, **changes)) != previous:
+        write_subscription(directory, subscription)
+
+
+def restrict_peers(configuration: SiteConfiguration) -> SiteConfiguration:
+    """Apply the removals of a revision, which site.toml may lack if it is invalid or read-only."""
+    subscription = get_subscription(configuration)
+    if not (subscription and subscription.is_restricted):
+        return configuration
+    peers, listed = {}, subscription.listed_fingerprints
+    for site_id, entry in configuration.peers.items():
+        if kept := tuple(pem for pem in entry.certificates if compute_fingerprint(pem) in listed):
+            peers[site_id] = replace(entry, certificates=kept)
+    return dataclasses.replace(configuration, peers=peers)
 
 
 def compute_card_digest(directory: Path) -> str:

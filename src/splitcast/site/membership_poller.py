@@ -1,7 +1,7 @@
 """A server's poll for signed revisions. Only a site that follows them imports it.
 
-A poll is a conditional GET per mirror, whose body is hashed and discarded. Only if that or the
-site's own card shows work does it run `admin/membership_refresh.py` as a process.
+A poll is a conditional GET per mirror. Only if that or the site's own files show work does it run
+`admin/membership_refresh.py` as a process. It keeps each new file until a refresh has succeeded.
 """
 
 import hashlib
@@ -11,7 +11,7 @@ import os
 import signal
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import Future, wait
 from contextlib import suppress
 from email.message import Message
@@ -19,11 +19,10 @@ from email.utils import parsedate_to_datetime
 from functools import partial
 from typing import NamedTuple
 
-from msgspec import DecodeError, json
+from msgspec import DecodeError, json, msgpack
 from msgspec.structs import replace
 
 from splitcast.region.downloads import (
-    DownloadError,
     get_site_file_name,
     iterate_chunks,
     open_url,
@@ -48,6 +47,7 @@ REFRESH_TIMEOUT_S = 600.0
 MAX_RETRY_DELAY_S = 60.0
 MIRROR_WAIT_S = 3.0  # a later poll takes the answer of a slower mirror
 WARNING_FAILURE_COUNT = 3  # consecutive polls; a server's restart raises no alert
+MAX_PENDING_FILE_COUNT = 8
 MAX_CONDITIONAL_POLL_COUNT = 30  # a mirror may replace a file by one with an earlier time
 MIN_VALIDATOR_AGE_S = 2  # Last-Modified has whole seconds, so a younger file may change unnoticed
 
@@ -60,18 +60,25 @@ class _CachedFile(NamedTuple):
     use_count: int = 0
 
 
+class _Download(NamedTuple):
+    digest: str
+    content: bytes = b""  # only of a file that is not the applied one
+
+
 class MembershipPoller:
     """`run_poll` blocks, and needs a thread. `list_problems` runs on the event loop."""
 
     def __init__(self, get_configuration: Callable[[], SiteConfiguration]) -> None:
         self._get_configuration = get_configuration
         self._files: dict[str, _CachedFile] = {}  # by URL
-        self._running_downloads: dict[str, Future[str]] = {}  # by mirror; the result is a digest
-        self._last_downloads: dict[str, Future[str]] = {}  # by mirror, the last one that has ended
+        self._running_downloads: dict[str, Future[_Download]] = {}  # by mirror
+        self._last_downloads: dict[str, Future[_Download]] = {}  # the last one that has ended
+        self._pending_files: dict[str, tuple[str, bytes]] = {}  # by digest: mirror and content
         self._download_problems: list[Problem] = []
         self._failure_count = 0
         self._refresh_problems: list[Problem] = []
         self._refreshed_work: object = None  # what the last refresh was started for
+        self._refreshed_digests: set[str] = set()  # of the files that it has applied or found older
         self._retry_time, self._retry_delay_s = math.inf, 0.0
 
     def list_problems(self) -> list[Problem]:
@@ -91,11 +98,19 @@ class MembershipPoller:
         directory = configuration.directory
         if (subscription := read_subscription(directory)) is None:
             return
-        if not (digests := self._fetch_digests(subscription, configuration.site_id)):
+        downloads = self._download_files(subscription, configuration.site_id)
+        digests = {item.digest for item in downloads.values()}
+        self._refreshed_digests &= digests
+        for url, (digest, content) in downloads.items():
+            if content and digest not in self._refreshed_digests:
+                self._pending_files[digest] = url, content
+        self._pending_files.pop(subscription.file_digest, None)
+        self._pending_files = dict(list(self._pending_files.items())[-MAX_PENDING_FILE_COUNT:])
+        if not (downloads or self._pending_files):
             return
-        self._download_problems, self._failure_count = [], 0
         work = (
-            set(digests.values()) - {subscription.file_digest},
+            digests.union(self._pending_files) - {subscription.file_digest},
+            subscription.has_uninstalled_revision(configuration.manifest),
             subscription.has_unpublished_card(directory) and compute_card_digest(directory),
             subscription.is_key_switch_due(),
             subscription.accept_neighbors and list(_list_unapproved_ids(configuration)),
@@ -105,28 +120,34 @@ class MembershipPoller:
         elif work != self._refreshed_work or time.monotonic() >= self._retry_time:
             self._retry_delay_s = 2 * self._retry_delay_s if work == self._refreshed_work else 1.0
             self._retry_delay_s = min(self._retry_delay_s, MAX_RETRY_DELAY_S)
-            problems = _run_refresh_process(configuration, set(subscription.urls) - digests.keys())
+            skipped_urls = set(subscription.urls) - downloads.keys()
+            problems = _run_refresh_process(configuration, skipped_urls, self._pending_files)
+            if MANIFEST_NOT_REFRESHED.code not in (problem.code for problem in problems):
+                self._pending_files = {}
+            self._refreshed_digests = set() if problems else digests
             for problem in set(problems).difference(self._refresh_problems):
                 logger.warning(problem.message)
             self._refresh_problems, self._refreshed_work = problems, work
             self._retry_time = time.monotonic() + self._retry_delay_s if problems else math.inf
 
-    def _fetch_digests(self, subscription: Subscription, site_id: str) -> dict[str, str]:
-        """Return each mirror's last answer, unless it has failed. Raise if all have failed."""
+    def _download_files(self, subscription: Subscription, site_id: str) -> dict[str, _Download]:
+        """Return each mirror's last answer, unless it has failed. Record if all have failed."""
         running, last = self._running_downloads, self._last_downloads
         for url in subscription.urls:
             if url not in running:
                 arguments = f"{url}/{get_site_file_name(site_id)}", subscription.file_digest
-                running[url] = start_download(partial(self._fetch_digest, *arguments))
+                running[url] = start_download(partial(self._download_file, *arguments))
         wait(running.values(), MIRROR_WAIT_S)
         last |= {url: running.pop(url) for url in list(running) if running[url].done()}
         ended = {url: last[url] for url in subscription.urls if url in last}
-        digests = {url: item.result() for url, item in ended.items() if not item.exception()}
-        if ended and not digests:
-            raise DownloadError(str(next(iter(ended.values())).exception()))
-        return digests
+        downloads = {url: item.result() for url, item in ended.items() if not item.exception()}
+        if downloads:
+            self._download_problems, self._failure_count = [], 0
+        elif ended:
+            self._record_failure(next(iter(ended.values())).exception())
+        return downloads
 
-    def _fetch_digest(self, url: str, applied_digest: str) -> str:
+    def _download_file(self, url: str, applied_digest: str) -> _Download:
         cached, headers = self._files.get(url, _CachedFile("", "")), {}
         is_usable = cached.last_modified and cached.use_count < MAX_CONDITIONAL_POLL_COUNT
         if is_usable and cached.digest == applied_digest:
@@ -134,14 +155,13 @@ class MembershipPoller:
         with open_url(url, headers) as response:
             if response.status == 304:
                 self._files[url] = cached._replace(use_count=cached.use_count + 1)
-                return cached.digest
-            digest = hashlib.sha256()
-            for chunk in iterate_chunks(response):
-                digest.update(chunk)
-        self._files[url] = _CachedFile(digest.hexdigest(), _get_validator(response.headers))
-        return digest.hexdigest()
+                return _Download(cached.digest)
+            content = b"".join(iterate_chunks(response))
+        digest = hashlib.sha256(content).hexdigest()
+        self._files[url] = _CachedFile(digest, _get_validator(response.headers))
+        return _Download(digest, b"" if digest == applied_digest else content)
 
-    def _record_failure(self, error: Exception) -> None:
+    def _record_failure(self, error: BaseException | None) -> None:
         self._failure_count += 1
         problem = describe_problem(MANIFEST_NOT_REFRESHED, error)
         if self._failure_count < WARNING_FAILURE_COUNT:
@@ -162,9 +182,13 @@ def _get_validator(headers: Message) -> str:
 
 
 def _run_refresh_process(
-    configuration: SiteConfiguration, skipped_urls: Iterable[str]
+    configuration: SiteConfiguration,
+    skipped_urls: Iterable[str],
+    files: Mapping[str, tuple[str, bytes]],
 ) -> list[Problem]:
-    with open(create_memory_file("splitcast-refresh"), "rb") as result:
+    with open(create_memory_file("splitcast-refresh"), "r+b") as result:
+        result.write(msgpack.encode(list(files.values())))
+        result.flush()
         arguments = str(configuration.directory), str(os.getpid()), str(result.fileno())
         pid = spawn_module(REFRESH_MODULE, (*arguments, *skipped_urls), [signal.SIGIO])
         timer = threading.Timer(REFRESH_TIMEOUT_S, os.kill, (pid, signal.SIGKILL))
@@ -172,6 +196,7 @@ def _run_refresh_process(
         timer.start()
         _, wait_status = os.waitpid(pid, 0)
         timer.cancel()
+        result.seek(0)
         try:
             return json.decode(result.read(), type=list[Problem])
         except DecodeError:
@@ -199,11 +224,13 @@ def _list_membership_problems(
         message = "the manifest's signature has expired, so a mirror may withhold a newer revision"
         remedy = "check the mirrors, or ask the maintainer to run the registrar or `region publish`"
         yield Problem("manifest_expired", "warning", message, remedy)
-    if subscription.revision > configuration.manifest.revision:
-        return  # the revision is refused, so the joined manifest may list a removed neighbor
+    if subscription.has_uninstalled_revision(configuration.manifest):
+        return
     for neighbor_id in _list_unapproved_ids(configuration):
         certificates = configuration.manifest.sites[neighbor_id].certificates
         fingerprints = " or ".join(map(compute_fingerprint, certificates))
         message = f"neighbor {neighbor_id} with fingerprint {fingerprints} awaits your consent"
+        if any(compute_fingerprint(pem) in subscription.withdrawal_times for pem in certificates):
+            message += "; an earlier revision has removed it, so ask the maintainer why it is back"
         remedy = "compare the fingerprint, and run `splitcast site approve`, or `site block`"
         yield Problem("neighbor_awaiting_consent", "warning", message, remedy, neighbor_id)

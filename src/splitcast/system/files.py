@@ -2,7 +2,9 @@
 
 import fcntl
 import os
+import stat
 import tempfile
+import threading
 import time
 from collections.abc import Container, Iterable, Iterator
 from contextlib import ExitStack, contextmanager
@@ -21,8 +23,25 @@ PRIVATE_MODE = 0o600
 Document = TypeVar("Document")
 
 
+class _HeldLocks(threading.local):
+    """The locks of `lock_file` that this thread holds, by the real path of their file."""
+
+    def __init__(self) -> None:
+        self.stacks: dict[str, ExitStack] = {}
+
+
+_held_locks = _HeldLocks()
+
+
 def replace_file(path: Path, content: bytes | Iterable[bytes], mode: int = PUBLIC_MODE) -> None:
-    """Durably replace `path`: after a power loss it has either its old or its new content."""
+    """Durably replace `path`: after a power loss it has either its old or its new content.
+
+    A symbolic link stays, and its target keeps its owner and mode.
+    """
+    owner = path.parent.stat().st_uid, -1
+    if _is_trusted_link(path):
+        status = (path := path.resolve()).stat()
+        owner, mode = (status.st_uid, status.st_gid), stat.S_IMODE(status.st_mode)
     descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
     try:
         with open(descriptor, "wb") as file:
@@ -30,17 +49,31 @@ def replace_file(path: Path, content: bytes | Iterable[bytes], mode: int = PUBLI
             file.flush()
             os.fchmod(descriptor, mode)
             if os.geteuid() == 0:  # under sudo, the site's user must still be able to read it
-                os.fchown(descriptor, path.parent.stat().st_uid, -1)
+                os.fchown(descriptor, *owner)
             os.fsync(descriptor)
-        os.replace(temporary_name, path)
+        rename_file(Path(temporary_name), path)
     finally:
         Path(temporary_name).unlink(missing_ok=True)
+
+
+def rename_file(source: Path, path: Path) -> None:
+    """Durably replace `path` by `source`. This thread's lock on `path` extends to the new file."""
+    if _held_locks.stacks and (stack := _held_locks.stacks.get(os.path.realpath(path))):
+        fcntl.flock(stack.enter_context(source.open("rb")), fcntl.LOCK_EX)
+    os.replace(source, path)
     sync_directory(path.parent)
+
+
+def _is_trusted_link(path: Path) -> bool:
+    """Under sudo, another user's link must not redirect a write to a file of a third user."""
+    if not (path.is_symlink() and path.is_file()):
+        return False
+    return path.lstat().st_uid in (0, os.geteuid(), path.stat().st_uid)
 
 
 @contextmanager
 def lock_file(path: Path, timeout_s: float | None = None) -> Iterator[None]:
-    """Wait for an exclusive lock. Replacing the file ends the exclusion."""
+    """Wait for an exclusive lock, which stays in effect if its holder replaces the file."""
     deadline = time.monotonic() + (timeout_s or 0)
     while True:
         with ExitStack() as stack:
@@ -58,6 +91,8 @@ def lock_file(path: Path, timeout_s: float | None = None) -> Iterator[None]:
                 error_type = InputError if isinstance(error, FileNotFoundError) else StorageError
                 raise error_type(f"cannot read {path}: {error.strerror}") from error
             if is_current:
+                _held_locks.stacks[real_path := os.path.realpath(path)] = stack
+                stack.callback(_held_locks.stacks.pop, real_path)
                 yield
                 return
 

@@ -36,6 +36,7 @@ from splitcast.settings.site_configuration import (
     REPLICA_FILE,
     SETTINGS_FILE,
     STATE_DIRECTORY,
+    SUBSCRIPTION_FILE,
     SiteConfiguration,
     load_site_configuration,
     read_recorded_parameters,
@@ -44,7 +45,7 @@ from splitcast.settings.site_configuration import (
     write_settings,
 )
 from splitcast.settings.site_files import copy_cached_documents, lock_site_files
-from splitcast.settings.subscription import end_consent_policy
+from splitcast.settings.subscription import update_subscription
 from splitcast.storage.backup.salvage import Losses
 from splitcast.storage.backup.store_restore import (
     SCREENING_NAME,
@@ -233,9 +234,7 @@ def restore_backup(
             result.readings = readings.restore_store(accept_loss, create_archive, report_losses)
         if result.weights_path:
             _set_weights_source(staging, result.weights_path)
-        if SETTINGS_FILE in result.restored_files and not restore_access:
-            write_settings(staging, reset_access(load_site_configuration(staging).settings))
-            end_consent_policy(staging)  # it would approve a neighbor that was blocked since
+        _restrict_access(staging, site_directory, result.restored_files, restore_access)
         with closing(CheckpointStore(staging / STATE_DIRECTORY)) as checkpoints:
             checkpoints.readings_mark = _create_readings_mark(site_directory, result.readings)
             checkpoints.mark_restored()
@@ -268,6 +267,27 @@ def restore_backup(
         for path in (state_directory, site_directory, site_directory.resolve().parent):
             sync_directory(path)
     return result
+
+
+def _restrict_access(
+    staging: Path, site_directory: Path, restored_files: list[str], restore_access: bool
+) -> None:
+    """Keep the backup's files from undoing a removal, a revocation or a block."""
+    has_restored_settings = SETTINGS_FILE in restored_files
+    changes: dict[str, object] = {}
+    if not restore_access:
+        if has_restored_settings:
+            write_settings(staging, reset_access(load_site_configuration(staging).settings))
+        # The backup's policy may have ended since, and its settings may lack a block.
+        if has_restored_settings or SUBSCRIPTION_FILE in restored_files:
+            changes["accept_neighbors"] = False
+    if has_restored_settings and MANIFEST_FILE in restored_files:
+        changes |= {"is_restricted": True, "listed_fingerprints": ()}  # until the first poll
+    if CARD_FILE in restored_files:
+        changes["is_card_restored"] = True
+    if changes or {MANIFEST_FILE, IDENTITY_FILE}.intersection(restored_files):
+        directory = staging if SUBSCRIPTION_FILE in restored_files else site_directory
+        update_subscription(directory, file_digest="", **changes)
 
 
 def _open_readings(configuration: SiteConfiguration) -> ReadingStore:

@@ -1,0 +1,231 @@
+"""A site reaches the newest revision and widens no access, after faults and restores of its own."""
+
+import itertools
+import shutil
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+from splitcast.admin.membership_refresh import refresh_membership
+from splitcast.errors import InputError
+from splitcast.region.downloads import get_site_file_name
+from splitcast.region.manifest_file import read_manifest
+from splitcast.server.configuration_loader import ConfigurationLoader
+from splitcast.settings.site_configuration import get_configuration_version, read_settings
+from splitcast.settings.subscription import MANIFEST_NOT_REFRESHED, read_subscription
+from splitcast.site import membership_poller
+from splitcast.site.membership_poller import MembershipPoller
+from tests.membership.support import (
+    crash_at_write,
+    make_key_switch_due,
+    refresh_sites,
+    restore_site,
+)
+from tests.support.membership import (
+    MANIFEST,
+    get_fingerprint,
+    get_peer_ids,
+    invoke,
+    load_configuration,
+    serve_directory,
+)
+
+pytestmark = pytest.mark.usefixtures("chain")
+SETTINGS_PATH = Path("b/site.toml")
+
+
+@pytest.fixture(autouse=True)
+def _refresh_in_this_process(monkeypatch):
+    def run_refresh(configuration, skipped_urls, files):
+        return refresh_membership(configuration.directory, skipped_urls, files.values())
+
+    monkeypatch.setattr(membership_poller, "_run_refresh_process", run_refresh)
+
+
+def create_poller(site_id):
+    return MembershipPoller(lambda: load_configuration(site_id))
+
+
+def test_file_that_only_the_poll_has_seen_is_applied(chain):
+    shutil.copytree("public", "mirror")
+    with serve_directory("mirror") as mirror:
+        invoke(f"site join b {chain.url} --mirror {mirror.url}")
+        chain.change_manifest("remove c")
+        run_refresh = membership_poller._run_refresh_process
+
+        def stop_registrar_first(*arguments):
+            chain.stop_registrar()
+            return run_refresh(*arguments)
+
+        with mock.patch.object(membership_poller, "_run_refresh_process", stop_registrar_first):
+            create_poller("b").run_poll()
+    assert get_peer_ids("b") == {"a"}
+
+
+def test_failed_refresh_is_reported_and_repeated_without_any_url(chain):
+    chain.change_manifest("remove c")
+    poller = create_poller("b")
+    failure = [MANIFEST_NOT_REFRESHED]
+    with mock.patch.object(membership_poller, "_run_refresh_process", return_value=failure):
+        poller.run_poll()
+    assert poller.list_problems() == failure
+    chain.stop_registrar()
+    poller._retry_time = 0
+    poller.run_poll()
+    assert get_peer_ids("b") == {"a"}
+
+
+def test_valid_file_of_a_mirror_hides_no_failed_write(chain):
+    shutil.copytree("public", "mirror")
+    with serve_directory("mirror") as mirror:
+        invoke(f"site join b {chain.url} --mirror {mirror.url}")
+        chain.change_manifest("remove c")
+        with mock.patch("tempfile.mkstemp", side_effect=OSError("No space left on device")):
+            assert refresh_sites("b") == ["manifest_not_refreshed"]
+
+
+def test_partly_refused_file_does_not_hide_a_later_one(chain):
+    card = Path("b/card.toml").read_text()
+    Path("wrong.toml").write_text(card.replace('"b3"', '"other"'))
+    chain.change_manifest("add wrong.toml")
+    refused_file = Path("public", get_site_file_name("b")).read_bytes()
+    chain.change_manifest("add b/card.toml")
+    chain.change_manifest("remove c")
+    assert refresh_membership(Path("b"), seen_files=[(chain.url, refused_file)]) == []
+    assert get_peer_ids("b") == {"a"}
+
+
+def load_changes(running):
+    return ConfigurationLoader(None).load_changes(running).configuration
+
+
+@pytest.mark.parametrize("error", ['fallback = "stirct"', 'fallback = "partial'])
+def test_typing_error_stops_no_removal_revocation_or_block(chain, error):
+    running, text = load_configuration("b"), SETTINGS_PATH.read_text()
+    [token] = running.settings.read_tokens
+    SETTINGS_PATH.write_text(text := text.replace('fallback = "partial"', error))
+    assert load_changes(running).settings == running.settings
+    chain.change_manifest("remove c")
+    assert refresh_sites("b") == ["manifest_refused"]
+    assert set(load_changes(running).peers) == {"a"}
+
+    text = text.replace(f'"{token}"', f'"{"n" * 20}"') + f'# "{token}"\n'
+    SETTINGS_PATH.write_text(text.replace("blocked_neighbors = []", "blocked_neighbors = ['a']"))
+    edited = load_changes(running)
+    assert (edited.peers, edited.settings.read_tokens) == ({}, ())
+    assert edited.settings.write_tokens == running.settings.write_tokens
+
+
+def test_linked_settings_stay_linked(chain):
+    target = SETTINGS_PATH.rename("deployed.toml")
+    SETTINGS_PATH.symlink_to(target.absolute())
+    inode = target.stat().st_ino
+    invoke("site update a --advertise-host a.example.org")
+    refresh_sites("b")
+    assert SETTINGS_PATH.stat().st_ino == inode
+    chain.change_manifest("remove c")
+    refresh_sites("b")
+    assert SETTINGS_PATH.is_symlink() and get_fingerprint("c") not in target.read_text()
+
+
+@pytest.mark.parametrize(
+    "lost_names",
+    [["site.toml"], ["site.toml", "membership.toml"], ["site.toml", "region.toml"], []],
+)
+def test_restore_approves_no_blocked_neighbor(lost_names):
+    invoke("site backup b backup.zip")
+    invoke("site block b c")
+    restore_site("b", "backup.zip", lost_names)
+    invoke("site update c --advertise-host c.example.org")
+    assert refresh_sites("b") == []
+    assert get_peer_ids("b") == set()
+
+
+def test_restore_revives_no_policy(chain):
+    invoke("site backup b backup.zip")
+    invoke(f"site join b {MANIFEST} --stop-following")
+    invoke("site restore b backup.zip")
+    chain.enroll_site("d", invitation_options="--neighbor b")
+    refresh_sites("b")
+    assert get_peer_ids("b") == {"a", "c"}
+
+
+def test_restored_approvals_wait_for_the_first_poll(chain):
+    invoke("site backup b backup.zip")
+    chain.change_manifest("remove c")
+    restore_site("b", "backup.zip", options="--restore-access")
+    assert get_peer_ids("b") == set()
+    with pytest.raises(InputError, match="site refresh"):
+        invoke("site approve b --yes")
+    create_poller("b").run_poll()
+    assert get_peer_ids("b") == {"a"}
+
+
+def test_restored_manifest_is_replaced_by_the_published_one(chain):
+    invoke("site backup b backup.zip")
+    chain.enroll_site("d", invitation_options="--neighbor b")
+    refresh_sites("b")
+    restore_site("b", "backup.zip", ["region.toml"])
+    create_poller("b").run_poll()
+    assert get_peer_ids("b") == {"a", "c", "d"}
+
+
+def test_restored_site_does_not_publish_its_former_address():
+    invoke("site backup b backup.zip")
+    invoke("site update b --advertise-host new.example.org")
+    restore_site("b", "backup.zip")
+    invoke("site rotate-certificate b")
+    assert read_manifest(MANIFEST).sites["b"].host == "new.example.org"
+
+
+@pytest.mark.parametrize("source", ["URL", MANIFEST])
+def test_backup_from_during_a_rotation_restores_the_new_key(chain, source):
+    invoke("site rotate-certificate b")
+    invoke("site backup b backup.zip")
+    make_key_switch_due("b")
+    refresh_sites("bba")
+    fingerprint = get_fingerprint("b")
+    restore_site("b", "backup.zip")
+    invoke(f"site join b {chain.url if source == 'URL' else source} --yes")
+    assert get_fingerprint("b") == fingerprint
+    assert refresh_sites("b") == [] and get_peer_ids("b") == {"a", "c"}
+
+
+def test_key_switch_finishes_after_a_crash_at_any_write():
+    for write_index in itertools.count():
+        previous_fingerprint = get_fingerprint("b")
+        invoke("site rotate-certificate b")
+        refresh_sites("a")
+        make_key_switch_due("b")
+        with crash_at_write(write_index) as paths:
+            refresh_sites("bb")
+        assert refresh_sites("bba") == []
+        assert get_fingerprint("b") != previous_fingerprint
+        assert read_settings(Path("a")).approved_fingerprints == {"b": (get_fingerprint("b"),)}
+        if not paths:
+            break
+    assert write_index > 5
+
+
+def test_unblock_resumes_the_exchange_after_a_rotation(chain):
+    invoke(f"site join a {chain.url} --no-accept-neighbors")
+    invoke("site block a b")
+    for option in ("", "--finish"):
+        invoke(f"site rotate-certificate b {option}")
+        refresh_sites("a")
+    assert get_peer_ids("a") == set()
+    invoke("site unblock a b")
+    assert get_peer_ids("a") == {"b"}
+
+
+def test_site_sends_its_card_again_if_another_one_is_published(chain):
+    shutil.copy("b/card.toml", "outdated.toml")
+    invoke("site update b --advertise-host new.example.org")
+    chain.change_manifest("add outdated.toml")
+    assert refresh_sites("b") == []
+    assert read_manifest(MANIFEST).sites["b"].host == "new.example.org"
+    version = get_configuration_version(Path("b"))
+    refresh_sites("b")
+    assert get_configuration_version(Path("b")) == version
+    assert not read_subscription(Path("b")).has_unpublished_card(Path("b"))
