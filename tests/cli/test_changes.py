@@ -414,3 +414,48 @@ def test_printed_redo_selects_no_post_that_arrived_after_the_undo(site, monkeypa
     post_at(60, 7, 2)
     invoke_command(*shlex.split(output.split("`")[1])[2:])
     assert (read_flow(site, 1), read_flow(site, 2)) == (500, 7)
+
+
+def post_first_minute(site, *flows):
+    """Each of `flows` is a detector id and its flow in the first minute."""
+    with closing(ReadingStore(site / "state", 60)) as store:
+        operations = (plan_post(create_block([0], name, flow=flow)) for name, flow in flows)
+        return [result.change_id for result in map(store.apply_operation, operations)]
+
+
+def run_printed_command(output):
+    return invoke_command(*shlex.split(output.split("`")[1])[2:])
+
+
+@pytest.mark.parametrize("has_ids", [False, True])
+def test_printed_command_reverses_only_what_was_switched(site, has_ids):
+    change_ids = post_first_minute(site, ("a", 99), ("b", 12))
+    invoke_command("undo", site, change_ids[0])
+    before = export_readings(site)
+    output = invoke_command("undo", site, *(change_ids if has_ids else ["--since=2000-01-01"]))
+    undone = export_readings(site)
+    output = run_printed_command(output)
+    assert export_readings(site) == before != undone
+    run_printed_command(output)
+    assert export_readings(site) == undone
+
+
+def test_redo_of_a_range_undoes_its_repetitions_after_a_later_post(site):
+    post_first_minute(site, ("a", 77), ("a", 77))
+    invoke_command("undo", site, "--since=2000-01-01", "--repeated=undo")
+    post_first_minute(site, ("b", 11))
+    invoke_command("redo", site, "--since=2000-01-01")
+    with closing(ReadingStore(site / "state", 60)) as store:
+        assert get_cells(*store.read_blocks(end=START + 60)) == {(0, "a"): 77, (0, "b"): 11}
+
+
+def test_finalize_ends_the_undo_period_and_changes_no_reading(site):
+    invoke_command("undo", site, post_first_minute(site, ("a", 99), ("b", 12))[0])
+    before = export_readings(site)
+    with pytest.raises(InputError, match="pass --yes"):
+        invoke_command("finalize", site)
+    assert "Finalized 0 changes" in invoke_command("finalize", site, "--until=2000-01-01")
+    assert "Finalized 3 changes" in invoke_command("finalize", site, "--yes")
+    assert export_readings(site) == before
+    with closing(ReadingStore(site / "state", 60)) as store, store.open_records() as records:
+        assert not (records.count_keys(b"l") or records.count_keys(b"u"))

@@ -62,7 +62,7 @@ def test_reading_store_of_version_1_is_migrated_by_its_first_change(site, tmp_pa
 
     assert read_format_version() == 1
     run_command("site", "delete", site, "--start", "2000-01-01", "--yes")
-    assert read_format_version() == 4
+    assert read_format_version() == 5
     assert len(run_command("site", "export", site).stdout.splitlines()) == 1
     (change,) = json.loads(run_command("site", "changes", site, "--json").stdout)["changes"]
     assert change["deleted"] == len(expected.splitlines()) - 1

@@ -22,7 +22,7 @@ DETECTOR_IDS = [f"d{index}" for index in range(500)]
 @pytest.fixture
 def replicas(tmp_path, monkeypatch):
     region = create_two_site_region(tmp_path, "--site-replicas", "a", 3)
-    monkeypatch.setattr(store, "MAP_SIZE", 8 << 20)
+    monkeypatch.setattr(store, "MAX_MAP_SIZE", 8 << 20)
     loop = asyncio.new_event_loop()
     start_thread("loop", loop.run_forever)
     with ExitStack() as stack:

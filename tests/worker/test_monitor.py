@@ -228,7 +228,10 @@ def test_long_step_period_is_not_slow_training(update_count, expected):
 
 
 @pytest.mark.parametrize(("size_gib", "expected"), [(47, []), (48, ["reading_store_nearly_full"])])
-def test_reading_store_near_its_maximum_size_is_reported(store, tmp_path, size_gib, expected):
+def test_reading_store_near_its_maximum_size_is_reported(
+    store, tmp_path, monkeypatch, size_gib, expected
+):
+    monkeypatch.setattr("splitcast.storage.readings.store.MAX_MAP_SIZE", 64 << 30)
     os.truncate(tmp_path / "readings" / "data.mdb", size_gib << 30)  # a sparse file
     assert [problem.code for problem in list_capacity_problems(tmp_path)] == expected
 

@@ -45,6 +45,7 @@ from splitcast.settings.site_configuration import (
     format_address,
     get_api_url,
 )
+from splitcast.storage.backup.known_version import read_known_version
 from splitcast.storage.common.environment import has_store
 from splitcast.storage.common.lock import is_site_running
 from splitcast.storage.readings.store import ReadingStore
@@ -179,7 +180,9 @@ def _check_edited_files(configuration: SiteConfiguration) -> Iterator[Finding]:
 def _check_stores(configuration: SiteConfiguration, is_running: bool) -> Iterator[Finding]:
     directory = configuration.state_directory
     interval_s = configuration.manifest.parameters.interval_s
-    step = interval_count = latest_timestamp = 0
+    step = interval_count = latest_timestamp = version = 0
+    is_replica = read_replica_settings(configuration.directory) is not None
+    known_version = 0 if is_replica else read_known_version(directory)  # before the store's
     try:  # opening an absent store would create it
         if has_store(directory / "checkpoints"):
             with closing(CheckpointStore(directory)) as checkpoints:
@@ -188,6 +191,7 @@ def _check_stores(configuration: SiteConfiguration, is_running: bool) -> Iterato
             with closing(ReadingStore(directory, interval_s)) as readings:
                 interval_count = readings.verify_content()
                 latest_timestamp = readings.get_latest_timestamp() or 0
+                version = readings.get_version()
         if has_store(directory / LOG_DIRECTORY):
             with closing(ReplicaLogStore(directory)) as log_store:
                 last_step = log_store.load_log().find_last_step()
@@ -198,7 +202,13 @@ def _check_stores(configuration: SiteConfiguration, is_running: bool) -> Iterato
         yield Finding("state", False, "unreadable", str(error))
     else:
         detail = f"step {step}, {interval_count} intervals of readings"
-        yield Finding("state", True, "intact", detail)
+        if version < known_version:
+            detail += (
+                f"; {directory / 'readings'} is missing or an old copy, and lacks acknowledged "
+                "readings; put the current one back, or run `splitcast site restore`"
+            )
+        is_ok = version >= known_version
+        yield Finding("state", is_ok, "intact" if is_ok else "outdated", detail)
     if not is_running:
         problems = list_space_problems(directory if directory.exists() else directory.parent)
         problems += read_loss_problems(directory)
@@ -215,8 +225,11 @@ def _check_archive(configuration: SiteConfiguration) -> Iterator[Finding]:
             if count := store.count_corrupt_records():
                 detail = f"{count:,} records are skipped until they expire; {remedy}"
                 yield Finding("archive", False, "corrupt", detail)
-    except StorageError as error:
+    except CorruptStoreError as error:
         yield Finding("archive", False, "unreadable", f"{error}; {remedy}")
+    except StorageError as error:
+        detail = f"{error}; check the free space and the permissions of {directory}"
+        yield Finding("archive", False, "unreadable", detail)
 
 
 def _check_status(status: SiteStatus, url: str) -> Iterator[Finding]:

@@ -7,6 +7,7 @@ from functools import partial
 from pathlib import Path
 
 import click
+import msgspec
 
 from splitcast.admin.document_editing import update_replica_stores
 from splitcast.admin.site_directory import yield_to_site
@@ -25,7 +26,10 @@ from splitcast.cli.options import (
 from splitcast.cli.restore_report import DifferenceReport
 from splitcast.cli.signals import interrupt_on_termination
 from splitcast.ingest.samples.timestamps import format_timestamp
-from splitcast.settings.site_configuration import SETTINGS_FILE, SUBSCRIPTION_FILE
+from splitcast.replica.commands import RecordLoss, create_command_id
+from splitcast.replica.control import send_when_started
+from splitcast.settings.replica_settings import read_replica_settings
+from splitcast.settings.site_configuration import SETTINGS_FILE, STATE_DIRECTORY, SUBSCRIPTION_FILE
 from splitcast.storage.backup.backup_file import (
     BackupIndex,
     create_backup,
@@ -35,6 +39,13 @@ from splitcast.storage.backup.backup_file import (
 )
 from splitcast.storage.backup.salvage import LossError, Losses
 from splitcast.storage.backup.store_restore import ReadingsResult, StoreRestore
+from splitcast.storage.readings.loss_report import (
+    LOSS_FILE,
+    Loss,
+    merge_losses,
+    read_loss,
+    save_loss,
+)
 
 
 @click.command()
@@ -53,6 +64,12 @@ def back_up_site(directory: Path, destination: Path, allow_outdated: bool) -> No
     path, index = create_backup(directory, destination)
     click.echo(f"Wrote {path}: {_describe_backup(index)}")
     click.echo("It holds the site's private keys, tokens and readings. Store it privately.")
+    if index.has_loss_report():
+        click.echo(
+            "Warning: the site has lost acknowledged readings, so this backup may lack some that "
+            "an earlier one has. Keep that one, and see `splitcast site doctor`.",
+            err=True,
+        )
 
 
 @click.command()
@@ -163,9 +180,24 @@ def _restore_readings_only(
     configuration = load_current_configuration(directory)
     with open_backup(backup, directory) as (index, store), open_editor(configuration) as editor:
         restore = StoreRestore(configuration, store, backup, report.write_differences)
-        readings = restore.restore_open_store(editor.store, None if dry_run else editor.writer)
+        writer = (
+            None
+            if dry_run
+            else restore.add_loss_reports(editor.writer, partial(_save_loss, directory))
+        )
+        readings = restore.restore_open_store(editor.store, writer)
     click.echo(f"{'Verified' if dry_run else 'Restored the readings of'} {_describe_backup(index)}")
     _print_readings(readings, directory, dry_run)
+
+
+def _save_loss(directory: Path, name: str, loss: Loss) -> None:
+    """The replicas of a site share LOSS_FILE through their log, and have no other report."""
+    path = directory / STATE_DIRECTORY / name
+    if (replica := read_replica_settings(directory)) is None:
+        save_loss(path, loss)
+    elif name == LOSS_FILE:
+        content = msgspec.json.encode(merge_losses(read_loss(path), loss))
+        send_when_started(directory, replica, RecordLoss(create_command_id(), content))
 
 
 def _print_readings(readings: ReadingsResult, directory: Path, dry_run: bool) -> None:

@@ -2,6 +2,7 @@
 
 import shlex
 import sys
+import time
 from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
@@ -21,7 +22,7 @@ from splitcast.region.local_time import parse_local_time
 from splitcast.region.manifest_file import MANIFEST_FILE
 from splitcast.schema.readings import ReadingBlock, ReadingParts
 from splitcast.settings.site_configuration import SiteConfiguration, load_site_configuration
-from splitcast.storage.common.environment import require_stores
+from splitcast.storage.backup.known_version import require_readings
 from splitcast.storage.common.mounts import require_mounted_state
 from splitcast.storage.readings.changes import (
     ChangePlanner,
@@ -36,6 +37,12 @@ from splitcast.storage.readings.writer_process import WriterProcess
 dry_run_option = click.option("--dry-run", is_flag=True, help="Print the counts; change nothing.")
 since_option = click.option("--since", metavar="TIME", help="Select changes made from this time.")
 until_option = click.option("--until", metavar="TIME", help="Select changes made before this time.")
+switched_option = click.option(
+    "--switched-after",
+    metavar="STAMP",
+    type=int,
+    help="Select only what was undone or redone after this stamp, which those commands print.",
+)
 
 MAX_LISTED_POST_COUNT = 50  # without a time range
 
@@ -146,7 +153,7 @@ def open_editor(
         update_replica_stores(configuration.directory)
         require_mounted_state(configuration.state_directory)
     else:
-        require_stores(configuration.state_directory)
+        require_readings(configuration.state_directory)
     store = ReadingStore(configuration.state_directory, interval_s, allows_read_only=is_read_only)
     with closing(store):
         if not is_read_only:
@@ -202,6 +209,7 @@ def list_changes(
         for entry in entries:
             del entry["is_listed"], entry["reversal_stamp"], entry["stamp"]
             del entry["direction_count"], entry["selection_digest"], entry["latest_chunk_start"]
+            del entry["reverted_ids"]
             entry["is_partly_undone"] = entry["change_id"] in partial_ids
             for name in ("created_at", "updated_at", "start", "end"):
                 entry[name] = format_timestamp(entry[name])
@@ -233,6 +241,7 @@ def list_changes(
     type=click.Choice(["keep", "undo"]),
     help="What to do with the values that later writes have repeated.  [default: ask]",
 )
+@switched_option
 @dry_run_option
 def undo_changes(
     directory: Path,
@@ -240,6 +249,7 @@ def undo_changes(
     since: str | None,
     until: str | None,
     repeated: str | None,
+    switched_after: int | None,
     dry_run: bool,
 ) -> None:
     """Undo changes that `site changes` lists, whether or not the site is running.
@@ -258,10 +268,16 @@ def undo_changes(
         problem = f"later writes have repeated {repeated_count:,} overwriting values of {name}"
         if repeated_count and not dry_run:
             repeated = _ask_about_repetitions(problem)
-        result = editor.run_operations(planner.plan_reversal(changes, True), dry_run)
+        stamp, switched = (
+            editor.store.get_stamp(),
+            planner.select_switched(changes, True, switched_after),
+        )
+        result = editor.run_operations(planner.plan_reversal(switched, True), dry_run)
         if repeated == "undo":
             result += editor.run_operations(planner.plan_repetition_reversal(changes), dry_run)
-    _print_reversal("Undid", name, result, dry_run, _format_command("redo", directory, changes))
+    options = [f"--switched-after={stamp}"] * (len(switched) < len(changes))
+    command = _format_command("redo", directory, changes, options)
+    _print_reversal("Undid", name, result, dry_run, command)
     if repeated_count and not repeated:
         click.echo(f"In addition, {problem}; --repeated undo brings back what those replaced.")
 
@@ -271,12 +287,14 @@ def undo_changes(
 @click.argument("change_ids", nargs=-1)
 @since_option
 @until_option
+@switched_option
 @dry_run_option
 def redo_changes(
     directory: Path,
     change_ids: tuple[str, ...],
     since: str | None,
     until: str | None,
+    switched_after: int | None,
     dry_run: bool,
 ) -> None:
     """Apply undone changes again. They are selected as for `site undo`."""
@@ -284,10 +302,50 @@ def redo_changes(
     with open_editor(configuration) as editor:
         planner = editor.planner
         changes, name = _select_changes(planner, configuration, change_ids, since, until)
-        result = editor.run_operations(planner.plan_reversal(changes, False), dry_run)
-        reversals = planner.list_repetition_reversals(changes)
-        result += editor.run_operations(planner.plan_reversal(reversals, True), dry_run)
-    _print_reversal("Redid", name, result, dry_run, _format_command("undo", directory, changes))
+        stamp, switched = (
+            editor.store.get_stamp(),
+            planner.select_switched(changes, False, switched_after),
+        )
+        result = editor.run_operations(planner.plan_reversal(switched, False), dry_run)
+        reversals = planner.select_switched(planner.list_repetition_reversals(changes), True)
+        reversals = [item for item in reversals if item.stamp > (switched_after or 0)]
+        selected_ids = {change.change_id for change in changes}
+        covered = [item for item in reversals if selected_ids.issuperset(item.reverted_ids)]
+        result += editor.run_operations(planner.plan_reversal(covered, True), dry_run)
+    options = [f"--switched-after={stamp}"] * (len(switched) < len(changes))
+    options += ["--repeated=undo"] * bool(covered)
+    command = _format_command("undo", directory, changes, options)
+    _print_reversal("Redid", name, result, dry_run, command)
+    for change in (item for item in reversals if item not in covered):
+        command = shlex.join(["splitcast", "site", "undo", str(directory), change.change_id])
+        click.echo(
+            "The values that `--repeated undo` wrote for these and other changes stay; "
+            f"`{command}` removes all of them."
+        )
+
+
+@click.command()
+@directory_argument
+@click.option("--until", metavar="TIME", help="Keep the changes from this time on.  [default: now]")
+@click.option("--yes", is_flag=True, help="Do not ask for confirmation.")
+def finalize_changes(directory: Path, until: str | None, yes: bool) -> None:
+    """End the undo period of changes now, which frees the space of what they replaced or deleted.
+
+    No reading changes. TIME is ISO 8601. Without a UTC offset it is in the region's zone.
+    """
+    configuration = load_current_configuration(directory)
+    span = parse_time_range(None, until, configuration, ("--since", "--until"))
+    with open_editor(configuration) as editor:
+        planner = editor.planner
+        changes = [
+            change
+            for change in planner.list_changes(*span)
+            if not (change.is_unfinished or planner.is_partly_reverted(change))
+        ]
+        if changes:
+            require_consent(f"end the undo period of {len(changes):,} changes", "--yes", yes)
+        editor.run_operations(planner.plan_finalization(changes, time.time()), dry_run=False)
+    click.echo(f"Finalized {len(changes):,} changes.")
 
 
 @click.command()
@@ -363,12 +421,12 @@ def _ask_about_repetitions(problem: str) -> str:
     return str(click.prompt("Keep those values, or undo them too?", type=choices, err=True))
 
 
-def _format_command(name: str, directory: Path, changes: list[Change]) -> str:
+def _format_command(name: str, directory: Path, changes: list[Change], extra: list[str]) -> str:
     """Return the command `name` with the running command's selection, without later posts."""
     options = click.get_current_context().params
     until = format_timestamp(int(changes[-1].created_at) + 1)
     selection = options["change_ids"] or (f"--since={options['since']}", f"--until={until}")
-    return shlex.join(["splitcast", "site", name, str(directory), *selection])
+    return shlex.join(["splitcast", "site", name, str(directory), *selection, *extra])
 
 
 def _print_reversal(

@@ -17,7 +17,7 @@ from splitcast.ingest.samples.samples import QUANTITIES
 from splitcast.ingest.samples.source import split_list
 from splitcast.schema.readings import ReadingBlock, resolve_aliases, select_detectors
 from splitcast.settings.site_configuration import load_site_configuration
-from splitcast.storage.common.environment import require_stores
+from splitcast.storage.backup.known_version import require_readings
 from splitcast.storage.readings.aliases import find_stored_aliases
 from splitcast.storage.readings.store import ReadingStore
 
@@ -52,7 +52,7 @@ def export_readings(
         raise InputError(
             f"--quantities has {unknown_names[0]!r:.100}; expected some of {QUANTITIES}"
         )
-    require_stores(configuration.state_directory)
+    require_readings(configuration.state_directory)
     store = ReadingStore(
         configuration.state_directory, parameters.interval_s, allows_read_only=True
     )

@@ -108,6 +108,7 @@ SITE_COMMANDS = {
     "undo": "changes:undo_changes",
     "redo": "changes:redo_changes",
     "delete": "changes:delete_readings",
+    "finalize": "changes:finalize_changes",
     "confirm-level": "annotations:confirm_level",
     "plan": "annotations:plan_period",
     "annotations": "annotations:list_annotations",

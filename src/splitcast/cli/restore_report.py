@@ -24,12 +24,15 @@ from splitcast.schema.region_parameters import RegionParameters
 from splitcast.settings.site_configuration import STATE_DIRECTORY
 from splitcast.storage.backup.restoration import ChunkComparison, Mask, select_cells
 from splitcast.storage.readings.chunks import find_readings
-from splitcast.system.files import PRIVATE_MODE
+from splitcast.system.files import PRIVATE_MODE, sync_directory
 
 DIFFERENT_FILE = "different.csv"
 DELETED_IN_STORE_FILE = "deleted-in-store.csv"
 DELETED_IN_BACKUP_FILE = "deleted-in-backup.txt"
 MAX_PRINTED_DELETION_COUNT = 10
+MAX_ARGUMENT_BYTES = (
+    16_384  # of the ids in one command; a quoted id grows, and Linux allows 128 KiB
+)
 STORED_COLUMNS = {quantity: cast(Quantity, f"stored_{quantity}") for quantity in QUANTITIES}
 
 
@@ -59,6 +62,9 @@ class DifferenceReport:
             if self._deletion_commands and not self._dry_run:
                 with self._open_file(DELETED_IN_BACKUP_FILE) as file:
                     file.write("\n".join([*self._deletion_commands, ""]).encode())
+            if "_directory" in vars(self):
+                for path in (*self._directory.iterdir(), self._directory, self._directory.parent):
+                    sync_directory(path)  # it syncs a regular file too
         except BaseException:  # the last row of a partial file may have a truncated value
             if "_directory" in vars(self):
                 shutil.rmtree(self._directory)
@@ -169,5 +175,12 @@ class _DeletionSpans:
                     *("--detectors", ",".join(ids)),
                 ]
             )
-            for (start, end), ids in sorted(detector_ids.items())
+            for (start, end), all_ids in sorted(detector_ids.items())
+            for ids in _split_ids(all_ids)
         ]
+
+
+def _split_ids(detector_ids: list[str]) -> Iterator[list[str]]:
+    count = max(MAX_ARGUMENT_BYTES // max(len(each.encode()) + 1 for each in detector_ids), 1)
+    for start in range(0, len(detector_ids), count):
+        yield detector_ids[start : start + count]

@@ -21,7 +21,7 @@ from splitcast.storage.common.changed_parts import ChangedPartsCoder
 from splitcast.storage.common.deltas import PartsCoder
 from splitcast.transport.resolver import Resolver
 
-WIRE_VERSION = 4
+WIRE_VERSION = 5
 CONNECT_TIMEOUT_S = 2.0
 DELIVERY_TIMEOUT_S = 3.0  # a new connection recovers from an outage sooner than TCP's backoff
 KEEPALIVE_PERIOD_S = 1  # only the dialing end reconnects, and it may have nothing to write

@@ -29,13 +29,22 @@ from splitcast.storage.backup.backup_file import create_backup, open_backup, res
 from splitcast.storage.backup.salvage import LossError
 from splitcast.storage.common.commit_marker import open_version_marker
 from splitcast.storage.common.lock import lock_site_directory
+from splitcast.storage.readings import appendices, packing
 from splitcast.storage.readings.changes import ChangePlanner, plan_post, run_operations
+from splitcast.storage.readings.loss_report import (
+    LOSS_FILE,
+    REPORT_FILES,
+    Loss,
+    read_loss,
+    save_loss,
+)
+from splitcast.storage.readings.posts import plan_pull
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.storage.steps.checkpoints import CheckpointStore
 from splitcast.system.files import replace_file
 from splitcast.worker.monitors.loss_monitor import LossMonitor
 from tests.support.readings import START, create_block, create_flows, create_sites, get_cells
-from tests.support.restore import restore_and_compare
+from tests.support.restore import invoke_site_command, restore_and_compare
 
 
 @pytest.fixture(scope="module")
@@ -668,3 +677,101 @@ def test_sum_that_replaced_a_correction_in_an_older_copy_is_reported(site, tmp_p
     backup_path = create_backup(site, tmp_path)[0]
     write_flow(old_site, [2], 3), post_parts(old_site, {30: 1})
     assert restore_and_compare(backup_path, old_site) == {2: (91, 3)}
+
+
+def test_corrupt_appended_post_reverts_no_intact_correction(site, tmp_path, monkeypatch):
+    monkeypatch.setattr(appendices, "MIN_CHUNK_BYTES", 0)
+    path = create_backup(site, tmp_path)[0]
+    write_flow(site, [2], 31.4159)
+    write_flow(site, [0], 9)
+    corrupt_flow(site, 31.4159)
+    assert restore_and_compare(path, site, accept_loss=True) == {0: (9, 5)}
+    assert read_flows(site / "state") == {0: 9, 1: 5}
+
+
+def test_source_reverts_no_correction_in_a_salvaged_chunk(site, tmp_path, monkeypatch):
+    def pull_flows(minutes, flow):
+        with closing(ReadingStore(site / "state", 60)) as store:
+            contents = [ReadingParts(0, create_block(minutes, flow=flow))]
+            run_operations(store.apply_operation, plan_pull(contents, "feed", 1))
+
+    monkeypatch.setattr(appendices, "MIN_CHUNK_BYTES", 0)
+    path = create_backup(site, tmp_path)[0]
+    pull_flows([2], 6)
+    write_flow(site, [3], 31.4159)
+    write_flow(site, [2], 9)
+    corrupt_flow(site, 31.4159)
+    restore_backup(path, site, accept_loss=True)
+    pull_flows([2, 3], 6)
+    assert read_flows(site / "state") == {0: 5, 1: 5, 2: 9, 3: 6}
+
+
+def test_corrupt_chunk_with_packed_layers_keeps_its_corrections(site, tmp_path, monkeypatch):
+    monkeypatch.setattr(packing, "MIN_PACKED_BYTES", 0)
+    path = create_backup(site, tmp_path)[0]
+    write_flow(site, [2, 3, 4], 6)
+    write_flow(site, [0], 9)
+    corrupt_flow(site, 6)
+    assert restore_backup(path, site, accept_loss=True).readings.losses.reading_spans
+    assert {0: 9, 1: 5}.items() <= read_flows(site / "state").items()
+
+
+def write_version_marker(site):
+    (site / "marker").mkdir(exist_ok=True)
+    with (
+        closing(ReadingStore(site / "state", 60)) as store,
+        closing(open_version_marker(site)) as marker,
+    ):
+        marker.markers[0].write_id(store.get_version())
+
+
+def test_backup_of_a_missing_reading_store_is_refused(site, backup_path, tmp_path):
+    write_version_marker(site)
+    shutil.rmtree(site / "state/readings")
+    with pytest.raises(InputError, match="is missing, although the site has stored readings"):
+        create_backup(site, tmp_path / "second.zip")
+    assert not (site / "state/readings").exists()
+    assert "is missing or an old copy" in invoke_site_command("doctor", site).output
+
+
+def test_backup_of_a_rolled_back_store_reports_the_loss(site, tmp_path):
+    shutil.copytree(site / "state", tmp_path / "image")
+    write_flow(site, [2], 6)
+    write_version_marker(site)
+    shutil.rmtree(site / "state")
+    (tmp_path / "image").rename(site / "state")
+    output = invoke_site_command("backup", site, tmp_path / "backup.zip").output
+    assert "Warning: the site has lost acknowledged readings" in output
+    restore_backup(tmp_path / "backup.zip", tmp_path / "new")
+    assert read_loss(tmp_path / "new/state" / LOSS_FILE).first_missing == START + 120
+
+
+@pytest.mark.parametrize("state", ["absent", "resumed", "readings only", "dismissed"])
+def test_restore_keeps_the_loss_reports_of_its_backup(site, tmp_path, state):
+    loss = Loss(START, START + 600, START + 120)
+    for name in REPORT_FILES:
+        save_loss(site / "state" / name, loss)
+    path = create_backup(site, tmp_path)[0]
+    if state == "dismissed":
+        invoke_site_command("dismiss-loss", site)
+    else:
+        shutil.rmtree(site / "state")
+    if state in ("resumed", "readings only"):
+        write_flow(site, [100], 6)
+    invoke_site_command("restore", site, path, *["--readings-only"] * (state == "readings only"))
+    reports = {read_loss(site / "state" / name) for name in REPORT_FILES}
+    assert reports == {None if state == "dismissed" else loss}
+
+
+def test_restore_keeps_which_readings_of_a_chunk_are_exempt(site, tmp_path):
+    with closing(ReadingStore(site / "state", 60)) as store:
+        store.write_block(create_block([2], flow=6), imported=True)
+    path = create_backup(site, tmp_path)[0]
+    shutil.rmtree(site / "state/readings")
+    write_flow(site, [100], 7)
+    restore_backup(path, site)
+    assert read_flows(site / "state") == {0: 5, 1: 5, 2: 6, 100: 7}
+    with closing(ReadingStore(site / "state", 60)) as store:
+        operations = ChangePlanner(store, 1).plan_retention(START + 86_400, time.time() + 1e7)
+        run_operations(store.apply_operation, operations)
+    assert read_flows(site / "state") == {2: 6}

@@ -14,6 +14,7 @@ from itertools import product
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from splitcast.cli.changes import ReadingEditor
 from splitcast.errors import InputError
@@ -24,7 +25,7 @@ from splitcast.storage.backup.salvage import LossError
 from splitcast.storage.readings.changes import ChangePlanner, plan_post, run_operations
 from splitcast.storage.readings.chunks import EMPTY_BLOCK
 from splitcast.storage.readings.store import ReadingStore
-from tests.support.readings import START, create_sites, get_cells
+from tests.support.readings import START, create_block, create_sites, get_cells
 from tests.support.restore import invoke_site_command, list_remedies, run_remedies
 
 SEED_COUNT = int(os.environ.get("RESTORE_MODEL_SEEDS", "40"))
@@ -236,7 +237,7 @@ def test_interrupted_restore_keeps_the_posts_between_its_operations(
         for quantity in QUANTITIES:
             after = get_cells(*editor.store.read_blocks(), quantity=quantity)
             assert get_cells(*blocks, quantity=quantity).items() <= after.items()
-        last_operations.extend([operation] * operation.is_last)
+        last_operations.extend([operation] * getattr(operation, "is_last", False))
         if generator.random() < 0.3:
             raise InputError("interrupted")
         return result
@@ -257,6 +258,37 @@ def test_interrupted_restore_keeps_the_posts_between_its_operations(
     # A repetition continues an unfinished change. After a finished one, it may find new gaps.
     assert {change.change_id for change in changes} == {x.change_id for x in last_operations}
     assert len(changes) == len(last_operations) and not any(x.is_unfinished for x in changes)
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT // 2))
+def test_lost_disk_and_restores_in_any_order_revert_nothing_unreported(sites, tmp_path, seed):
+    generator = random.Random(seed)
+    history = History(shutil.copytree(sites / "north", tmp_path / "north"), generator, False)
+    site, paths, posts = history.site, [], []
+    for name in ("older.zip", "newer.zip"):
+        posts.append(replace(plan_post(history._create_content()), request_id=name))
+        with open_store(site) as store:
+            store.apply_operation(posts[-1])
+        history.write_randomly(6)
+        paths.append(create_backup(site, tmp_path / name)[0])
+    expected = read_values(site)
+    shutil.rmtree(site / "state/readings")
+    with open_store(site) as store:  # the feed resumes
+        store.apply_operation(plan_post(create_block([200], flow=1)))
+    expected[200, "a", "flow"] = 1
+
+    is_newer_first = seed % 2 == 0
+    for path in paths[::-1] if is_newer_first else paths:
+        output = invoke_site_command("restore", site, path, "--readings-only").output
+    if not is_newer_first:
+        run_remedies(site, output)
+    with open_store(site) as store:
+        store.apply_operations(posts)
+    values = read_values(site)
+    if not is_newer_first:  # an import of the differences removes no quantity
+        assert {key[:2] for key in values} == {key[:2] for key in expected}
+        values = {key: values[key] for key in expected}
+    assert values == expected
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))

@@ -4,12 +4,18 @@ from contextlib import closing
 
 import pytest
 
-from splitcast.storage.readings import appendices
+from splitcast.storage.readings import appendices, packing
 from splitcast.storage.readings.records import APPENDIX_PREFIX
 from splitcast.storage.readings.store import ReadingStore
 from tests.storage.readings.store_model import MINUTES, Scenario
 
 SEED_COUNT = int(os.environ.get("STORE_MODEL_SEEDS", "30"))
+
+
+@pytest.fixture(autouse=True)
+def pack_small_layers(monkeypatch, seed):
+    if seed % 4 < 2:
+        monkeypatch.setattr(packing, "MIN_PACKED_BYTES", 0)
 
 
 @pytest.mark.parametrize("minutes", [MINUTES, MINUTES[:1]], ids=["sparse", "dense"])

@@ -46,6 +46,7 @@ from splitcast.settings.site_configuration import (
 )
 from splitcast.settings.site_files import copy_cached_documents, lock_site_files
 from splitcast.settings.subscription import update_subscription
+from splitcast.storage.backup.known_version import read_known_version, require_readings
 from splitcast.storage.backup.salvage import Losses
 from splitcast.storage.backup.store_restore import (
     SCREENING_NAME,
@@ -54,20 +55,26 @@ from splitcast.storage.backup.store_restore import (
     StoreRestore,
 )
 from splitcast.storage.common.commit_marker import open_version_marker
-from splitcast.storage.common.environment import require_stores
 from splitcast.storage.common.lock import is_site_running, lock_site_directory
+from splitcast.storage.readings.loss_report import (
+    LOSS_FILE,
+    REPORT_FILES,
+    create_rollback_loss,
+    save_loss,
+)
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.storage.steps.checkpoints import CheckpointStore, ReadingsMark
 from splitcast.system.files import PRIVATE_MODE, replace_file, sync_directory
 
-FORMAT_VERSION = 2  # version 1 has neither a weights file nor a screening file
+FORMAT_VERSION = 3  # version 2 has no loss reports, and 1 no weights or screening file either
 INDEX_NAME = "backup.json"
 STORE_NAMES = ("checkpoints", "readings")
 SCREENING_MEMBER = f"{STATE_DIRECTORY}/{SCREENING_NAME}"
+STATE_MEMBERS = (SCREENING_MEMBER, *(f"{STATE_DIRECTORY}/{name}" for name in REPORT_FILES))
 WEIGHTS_FILE = "weights-{}.npz"  # the file of `[model] weights`, named by its digest
 MEMBER_PATTERN = re.compile(
     r"\w[\w.-]*\.(toml|pem)|weights-[0-9a-f]{16}\.npz|state/(checkpoints|readings)/data\.mdb|"
-    + re.escape(SCREENING_MEMBER)
+    + "|".join(map(re.escape, STATE_MEMBERS))
 )
 # A restored site has no replicas.
 REPLICA_FILES = (REPLICA_FILE, LISTEN_FILE, REPLICA_KEY_FILE, REPLICATION_IDENTITY_FILE)
@@ -91,6 +98,9 @@ class BackupIndex(msgspec.Struct):
     members: dict[str, Member]  # by path relative to the site directory
     weights_member: str | None = None  # None for shipped weights
 
+    def has_loss_report(self) -> bool:
+        return f"{STATE_DIRECTORY}/{LOSS_FILE}" in self.members
+
 
 @dataclass
 class RestoreResult:
@@ -112,7 +122,10 @@ def create_backup(site_directory: Path, destination: Path) -> tuple[Path, Backup
         raise InputError(f"{destination} exists; a backup never overwrites a file")
     if not destination.parent.is_dir():
         raise InputError(f"directory {destination.parent} does not exist")
-    require_stores(configuration.state_directory)
+    require_readings(configuration.state_directory)
+    # A replica's store is repaired by the others. The version must be read before the copy.
+    is_replica = (site_directory / REPLICA_FILE).exists()
+    known_version = 0 if is_replica else read_known_version(configuration.state_directory)
 
     # The snapshot is local, because a slow destination would prolong the read transactions.
     with tempfile.TemporaryDirectory(prefix="splitcast-backup-") as temporary_name:
@@ -129,6 +142,8 @@ def create_backup(site_directory: Path, destination: Path) -> tuple[Path, Backup
             checkpoints.copy_snapshot(snapshot / STATE_DIRECTORY)
         with closing(_open_readings(configuration)) as readings:
             readings.environment.copy_snapshot(snapshot / STATE_DIRECTORY / "readings")
+            if readings.get_version() < known_version:
+                save_loss(snapshot / STATE_DIRECTORY / LOSS_FILE, create_rollback_loss(readings))
         try:
             step, interval_count = _verify_site(snapshot)
         except CorruptStoreError as error:
@@ -415,9 +430,7 @@ def _stage_restore(
     index = _extract_backup(backup_path, staging)
     weights_source = _read_weights_source(staging)
     restored = _check_same_site(staging, site_directory)
-    store_files = {f"{STATE_DIRECTORY}/{name}/data.mdb" for name in STORE_NAMES} | {
-        SCREENING_MEMBER
-    }
+    store_files = {f"{STATE_DIRECTORY}/{name}/data.mdb" for name in STORE_NAMES} | {*STATE_MEMBERS}
     names = [name for name in index.members if name not in store_files]
     if (site_directory / IDENTITY_FILE).exists() and NEXT_IDENTITY_FILE in names:
         names.remove(NEXT_IDENTITY_FILE)  # if it is absent, its rotation has ended

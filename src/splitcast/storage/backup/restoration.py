@@ -1,18 +1,21 @@
 """Fills the gaps of a reading store from a backup, and finds the readings that still differ.
 
 Nothing decides which of the two histories is later. A stored value stays, and so does the absence
-of a reading that was deleted or undone. See journal/restore-fills-gaps.md.
+of a reading that was deleted or undone. The store also gets the backup's deletions, undos and
+idempotency keys, so that neither an older backup nor a repeated post reverts anything.
+See journal/restore-fills-gaps.md.
 """
 
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from itertools import groupby
+from itertools import chain, groupby
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from splitcast.schema.quantities import Quantity
 from splitcast.schema.readings import ReadingBlock, ReadingParts, sum_parts
 from splitcast.storage.readings.changes import (
     OperationWriter,
@@ -33,24 +36,37 @@ from splitcast.storage.readings.chunks import (
     unite_axes,
 )
 from splitcast.storage.readings.layers import (
+    RETAINED,
     WHOLE_INTERVALS,
     Layer,
     compute_readings,
     has_imported_content,
+    merge_contents,
     select_valid_cells,
 )
 from splitcast.storage.readings.operations import (
     ImportReadings,
     MergeRecords,
     OperationResult,
+    RestoreDeletions,
     RestorePulledValues,
+    RestoreRecords,
 )
 from splitcast.storage.readings.posts import split_contents
 from splitcast.storage.readings.pulled import select_unrecorded_values
-from splitcast.storage.readings.stamps import find_newest_stamp, rename_detectors
+from splitcast.storage.readings.retention import find_retained_cells, select_retained_layers
+from splitcast.storage.readings.stamps import (
+    POST_BIT,
+    decode_chunk,
+    encode_chunk,
+    find_newest_stamp,
+    rename_detectors,
+)
 from splitcast.storage.readings.store import ReadingStore
 
 MAX_SHARED_SCREENING_BYTES = 15 << 20  # fits into one command of the replicas' log
+MAX_RECORD_COUNT = 4096  # of request ids or change ids in one operation
+DESCRIPTION_PREFIX = "restore "  # of a restore's change
 
 Mask = NDArray[np.bool_]  # [time, detector]
 
@@ -96,8 +112,8 @@ class Restoration:
     ) -> OperationResult:
         """Import what the store lacks, as one change. It continues an interrupted one.
 
-        In `corrupt_spans` the backup's values also replace stored ones. If the change has any
-        content, the site reloads its history with the snapshot `screening`.
+        In `corrupt_spans` the backup's values also replace the stored ones that precede them. If
+        the change has readings, the site reloads its history with the snapshot `screening`.
         """
         description = limit_text(description)
         unfinished_ids = [
@@ -111,13 +127,31 @@ class Restoration:
             description=description,
             block=EMPTY_BLOCK,
         )
-        fills = (
-            fill
-            for pair in self._read_chunk_pairs()
-            if (fill := pair.select_fill(any(a <= pair.start < b for a, b in corrupt_spans)))
-        )
-        operations = self._plan_imports(fills, replace(last, is_last=False))
+        stamp, deletion_indexes = self._store.get_stamp(), []
+
+        def select_fills() -> Iterator[_Fill]:
+            for pair in self._read_chunk_pairs():
+                is_corrupt = any(start <= pair.start < end for start, end in corrupt_spans)
+                yield from pair.select_fills(stamp if is_corrupt else None)
+                if pair.select_tombstones():
+                    deletion_indexes.append(pair.index)
+
+        operations = self._plan_imports(select_fills(), replace(last, is_last=False))
         result = run_operations(add_aliases(writer, self._aliases), operations)
+        screening = screening if result.change_id or unfinished_ids else b""
+        deletions = (
+            RestoreDeletions(
+                time=time.time(),
+                change_id=last.change_id,
+                description=description,
+                tombstones=block,
+                imported=pair.has_retained_readings(),
+            )
+            for pair in self._read_chunk_pairs(deletion_indexes)
+            if (block := pair.select_tombstones())
+        )
+        records = self._plan_records(stamp)
+        result += run_operations(add_aliases(writer, self._aliases), chain(deletions, records))
         run_operations(add_aliases(writer, self._aliases), self._plan_pulled_values())
         if not (result.change_id or unfinished_ids):
             return result
@@ -160,28 +194,71 @@ class Restoration:
                     content=item,
                 )
 
-    def _read_chunk_pairs(self) -> Iterator["_ChunkPair"]:
+    def _plan_records(self, max_stamp: int) -> Iterator[RestoreRecords]:
+        """A stamp above `max_stamp` would let the rest of an interrupted post hide later writes."""
+        with self._backup.open_records() as records:
+            saved = list(records.read_requests())
+        with self._store.open_records() as records:
+            requests = [
+                (key, replace(item, stamp=min(item.stamp, max_stamp), change_id=None), later_count)
+                for later_count, (key, item) in enumerate(reversed(saved))
+                if not records.read_request(key)
+            ]
+            undone_ids = [
+                key
+                for key in sorted(_read_undone_ids(self._backup))
+                if not (records.read_change(key) or records.read_final_change(key))
+            ]
+        for start in range(0, max(len(requests), len(undone_ids)), MAX_RECORD_COUNT):
+            yield RestoreRecords(
+                time=time.time(),
+                requests=tuple(requests[start : start + MAX_RECORD_COUNT]),
+                undone_ids=tuple(undone_ids[start : start + MAX_RECORD_COUNT]),
+            )
+
+    def _read_chunk_pairs(self, indexes: Sequence[int] | None = None) -> Iterator["_ChunkPair"]:
         sources = self._store, self._backup
-        undone_ids = [_read_undone_ids(source) for source in sources]
+        stored_ids, saved_ids = map(_read_undone_ids, sources)
+        restore_ids = {
+            change.change_id
+            for change in self._store.list_changes(includes_revisions=False)
+            if change.description.startswith(DESCRIPTION_PREFIX)
+        }
+        for index in self._list_indexes(bool(saved_ids)) if indexes is None else indexes:
+            stored, saved = (self._read_layers(source, index) for source in sources)
+            start, interval_s = index * self._store.chunk_span_s, self._store.interval_s
+            stored = [layer for layer in stored if not layer.is_undone]
+            has_expired = 0 != self._expiry_end > start and (
+                not stored or has_imported_content(stored)
+            )
+            is_exempt = has_imported_content(saved) or any(x.period_s == RETAINED for x in saved)
+            if stored != [layer for layer in saved if not layer.is_undone] and (
+                stored or is_exempt or not has_expired
+            ):
+                yield _ChunkPair(
+                    index,
+                    start,
+                    interval_s,
+                    stored,
+                    saved,
+                    stored_ids,
+                    saved_ids,
+                    restore_ids,
+                    has_expired,
+                )
+
+    def _list_indexes(self, includes_stored: bool) -> list[int]:
         with self._backup.open_records() as records:
             indexes = set(records.list_chunk_indexes())
         with self._store.open_records() as records:  # a finalized undo leaves no chunk in a backup
-            indexes.update(records.list_chunk_indexes() if undone_ids[1] else ())
-        for index in sorted(indexes):
-            stored, saved = (self._read_layers(source, index) for source in sources)
-            start = index * self._store.chunk_span_s
-            is_expired = 0 != self._expiry_end > start and not has_imported_content(saved)
-            if stored != saved and (stored or not is_expired):
-                yield _ChunkPair(index, start, self._store.interval_s, stored, saved, *undone_ids)
+            indexes.update(records.list_chunk_indexes() if includes_stored else ())
+        return sorted(indexes)
 
     def _read_layers(self, source: ReadingStore, index: int) -> list[Layer]:
         with source.open_records() as records:
             layers = ChunkWrite(records, index, self._aliases).read_all_layers()
-        return [  # a version says nothing about the content
-            replace(layer, content=replace(layer.content, version=0))
-            for layer in layers
-            if not layer.is_undone
-        ]
+        # A version says nothing about the content.
+        return [replace(layer, content=replace(layer.content, version=0)) for layer in layers]
 
     def _plan_imports(
         self, fills: Iterable[_Fill], template: ImportReadings
@@ -228,8 +305,9 @@ class _ChunkContent:
         def expand_chunk(chunk: Chunk | None) -> ReadingBlock:
             return _expand_like(chunk.get_block() if chunk else axes, axes)
 
-        self.is_imported = has_imported_content(layers)
-        self.readings = expand_chunk(compute_readings(layers, interval_s))
+        self.layers, self.is_retained = layers, find_retained_cells(layers, axes, interval_s)
+        self.chunk = compute_readings(layers, interval_s)
+        self.readings = expand_chunk(self.chunk)
         # The readings without the changes that the other side has undone.
         kept_layers = [layer for layer in layers if layer.change_id not in other_undone_ids]
         self.kept_readings = self.readings
@@ -255,7 +333,11 @@ class _ChunkContent:
 
 
 class _ChunkPair:
-    """One chunk of the store and of the backup, each given as its layers that are not undone."""
+    """One chunk of the store and of the backup. `stored_layers` omit the undone ones.
+
+    `restore_ids` are the store's earlier restores. If the chunk `has_expired` in the store, only
+    the backup's readings that are exempt from retention count.
+    """
 
     def __init__(
         self,
@@ -266,10 +348,17 @@ class _ChunkPair:
         saved_layers: list[Layer],
         stored_undone_ids: set[str],
         saved_undone_ids: set[str],
+        restore_ids: set[str],
+        has_expired: bool,
     ) -> None:
-        self._index, self.start, self._interval_s = index, start, interval_s
+        self.index, self.start, self._interval_s = index, start, interval_s
+        self._undone_layers = [layer for layer in saved_layers if layer.is_undone]
+        self._restored_layers = [item for item in stored_layers if item.change_id in restore_ids]
+        saved_layers = [layer for layer in saved_layers if not layer.is_undone]
+        if has_expired and not has_imported_content(saved_layers):
+            saved_layers = select_retained_layers(saved_layers, interval_s)
         blocks = [layer.content.get_block() for layer in (*saved_layers, *stored_layers)]
-        times, detector_ids = unite_axes(blocks)
+        times, detector_ids = unite_axes(blocks or [EMPTY_BLOCK])
         times = np.unique(times // interval_s * interval_s)
         missing = np.full((len(times), len(detector_ids)), np.nan, np.float32)
         quantities = (quantity for block in blocks for quantity in block.values)
@@ -287,31 +376,87 @@ class _ChunkPair:
         if not includes_gaps:
             has_gap &= self._find_part_conflicts()
         return ChunkComparison(
-            self._index,
+            self.index,
             stored.readings,
             saved.readings,
             has_conflict | (has_gap & ~is_deleted),
             is_deleted,
-            saved.find_deleted_readings(stored) & ~find_readings(saved.readings),
+            (saved.find_deleted_readings(stored) | self._find_undone_fills())
+            & ~find_readings(saved.readings),
         )
 
-    def select_fill(self, overwrite: bool) -> _Fill | None:
+    def select_fills(self, salvaged_stamp: int | None) -> Iterator[_Fill]:
+        """Yield the posted readings, and then the exempt ones.
+
+        `salvaged_stamp` is the store's newest stamp, if it may have lost writes to this chunk.
+        """
         stored, saved, comparison = self._stored, self._saved, self.compare_readings()
-        is_allowed = ~comparison.is_deleted_in_store & (overwrite | ~comparison.is_different)
-        # Importing equal values too exempts the chunk from retention, as it is in the backup.
-        includes_equal = saved.is_imported and not stored.is_imported
-        values = {}
+        is_allowed = ~comparison.is_deleted_in_store & ~comparison.is_different
+        values, is_outdated = {}, self._find_outdated_values(salvaged_stamp)
+        # Importing equal values too exempts them from retention, as they are in the backup.
+        includes_equal = saved.is_retained & ~stored.is_retained
         for quantity, array in saved.readings.values.items():
             is_new = includes_equal | (array != stored.readings.values[quantity])
-            values[quantity] = np.where(is_allowed & is_new, array, np.float32(np.nan))
-        block = _remove_empty_rows(
-            ReadingBlock(self._axes.timestamps, self._axes.detector_ids, values)
-        )
+            is_written = is_allowed | (
+                is_outdated.get(quantity, False) & ~comparison.is_deleted_in_store
+            )
+            values[quantity] = np.where(is_written & is_new, array, np.float32(np.nan))
+        block = ReadingBlock(self._axes.timestamps, self._axes.detector_ids, values)
         is_gap = is_allowed & ~(find_readings(stored.readings) | stored.has_tombstone)
-        parts = tuple(self._select_missing_parts(is_gap & ~self._find_part_conflicts()))
-        if not (len(block.timestamps) or parts):
+        is_gap &= ~self._find_part_conflicts()
+        for imported in (False, True):
+            if (is_selected := saved.is_retained == imported).any():
+                rows = _remove_empty_rows(select_cells(block, is_selected))
+                parts = tuple(self._select_missing_parts(is_gap & is_selected))
+                if len(rows.timestamps) or parts:
+                    yield _Fill(self.index, rows, parts, imported, salvaged_stamp is not None)
+
+    def has_retained_readings(self) -> bool:
+        return bool(self._saved.is_retained.any())
+
+    def select_tombstones(self) -> ReadingBlock | None:
+        """Return the backup's deleted values, where the store has no value and no tombstone."""
+        stored, saved = self._stored, self._saved
+        if not saved.has_tombstone.any():
             return None
-        return _Fill(self._index, block, parts, saved.is_imported, overwrite)
+        wholes = merge_contents(saved.layers, WHOLE_INTERVALS).align_cells(self._axes)
+        masks = {
+            key: (values == TOMBSTONE)
+            & np.isnan(saved.readings.values[key])
+            & np.isnan(stored.readings.values[key])
+            & ~stored.has_tombstone
+            for key, values in wholes.values.items()
+        }
+        content = encode_chunk(wholes.select_cells(masks).remove_empty_columns())
+        return content.get_block() if content else None
+
+    def _find_outdated_values(self, salvaged_stamp: int | None) -> dict[Quantity, Mask]:
+        """Return where the backup's value may be a lost write that followed the stored value."""
+        if salvaged_stamp is None:
+            return {}
+        stored, saved = (
+            decode_chunk(each.chunk).align_cells(self._axes) for each in (self._stored, self._saved)
+        )
+        return {
+            key: (stored.get_stamps(key) < stamps) & (stamps <= salvaged_stamp | POST_BIT)
+            for key, stamps in saved.stamps.items()
+        }
+
+    def _find_undone_fills(self) -> Mask:
+        """Return where an earlier restore has written a value that this backup has undone."""
+        is_undone = np.zeros_like(self._stored.has_tombstone)
+        if self._undone_layers and self._restored_layers:
+            restored = merge_contents(self._restored_layers, WHOLE_INTERVALS).align_cells(
+                self._axes
+            )
+            layers = [replace(layer, is_undone=False) for layer in self._undone_layers]
+            undone = decode_chunk(compute_readings(layers, self._interval_s)).align_cells(
+                self._axes
+            )
+            for key, values in undone.values.items():
+                is_current = values == self._stored.readings.values.get(key, np.nan)
+                is_undone |= is_current & (values == restored.get_values(key))
+        return is_undone
 
     def _find_part_conflicts(self) -> Mask:
         has_conflict = np.zeros_like(self._stored.has_tombstone)

@@ -11,6 +11,7 @@ from itertools import compress
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import numpy as np
 from msgspec import DecodeError, msgpack
 from msgspec.structs import replace
 
@@ -21,10 +22,18 @@ from splitcast.storage.common.environment import DATA_FILE
 from splitcast.storage.common.page_scan import PageScanner, ScannedValue
 from splitcast.storage.readings import migration
 from splitcast.storage.readings import records as keys
-from splitcast.storage.readings.chunks import Chunk, count_differences
-from splitcast.storage.readings.layers import REVISIONS_ID, Layer, combine_layers, compute_readings
+from splitcast.storage.readings.chunk_write import ChunkWrite
+from splitcast.storage.readings.chunks import TOMBSTONE, Chunk, count_differences, find_readings
+from splitcast.storage.readings.layers import (
+    REVISIONS_ID,
+    WHOLE_INTERVALS,
+    Layer,
+    combine_layers,
+    compute_readings,
+)
 from splitcast.storage.readings.operations import (
     LOST_CHANGE_DESCRIPTION,
+    SOURCE_DESCRIPTION_PREFIX,
     Change,
     FinalChange,
     RequestRecord,
@@ -39,7 +48,13 @@ from splitcast.storage.readings.records import (
     decode_integer,
     get_key,
 )
-from splitcast.storage.readings.stamps import find_newest_stamp, rename_detectors
+from splitcast.storage.readings.selection import select_layers
+from splitcast.storage.readings.stamps import (
+    decode_chunk,
+    encode_chunk,
+    find_newest_stamp,
+    rename_detectors,
+)
 from splitcast.storage.readings.store import MAX_CHUNKS_PER_TRANSACTION, ReadingStore
 
 INDEX_KEY_SIZE, PAIR_KEY_SIZE = 1 + keys.INTEGER_SIZE, 1 + 2 * keys.INTEGER_SIZE
@@ -195,9 +210,11 @@ class _Salvage:
         # Where readings are lost, their source must be able to send them again.
         intact_indexes = set(indexes) - self.lost_indexes
         for _, pulled in self._read_records(keys.PULLED_PREFIX, PulledValues):
-            if pulled.chunk_index in intact_indexes:
-                with self._target.open_records(is_read_only=False) as records:
+            with self._target.open_records(is_read_only=False) as records:
+                if pulled.chunk_index in intact_indexes:
                     records.write_pulled_values(pulled)
+                elif content := _select_overridden_values(records, pulled):
+                    records.write_pulled_values(replace(pulled, content=content))
 
     def _copy_revisions(self, records: Records, revision_keys: list[bytes]) -> None:
         """Without their chunk's tombstones, an undo would merge deleted readings back."""
@@ -267,8 +284,12 @@ class _Salvage:
             entries = [entry for entry in stored.layers if entry.content_index is not None]
             decoded = records.decode_layers(replace(stored, layers=entries), None, version)
             stored_version = stored.chunk_version or self._metadata.rewrite_version
-            if entries == stored.layers and current_version <= stored_version:
+            is_complete = entries == stored.layers and not any(x.is_relative for x in entries)
+            if is_complete and current_version <= stored_version:
                 return decoded
+            decoded = select_layers(
+                decoded, lambda block, _: dict.fromkeys(block.values, np.array(True))
+            )
             layers = [each for item in decoded if (each := _finalize_unknown_change(records, item))]
             self.history_indexes.add(index)
         if (is_expected or stored) and not is_current:
@@ -381,6 +402,22 @@ class _Salvage:
             return None
         *_, offset, size, payload = max(candidates)
         return msgpack.decode(payload or os.pread(self._descriptor, size, offset), type=record_type)
+
+
+def _select_overridden_values(records: Records, pulled: PulledValues) -> Chunk | None:
+    """Return the source's values for the readings that were corrected, deleted or undone."""
+    block = decode_chunk(pulled.content)
+    is_overridden = np.zeros_like(find_readings(block))
+    for layer in ChunkWrite(records, pulled.chunk_index, {}).read_all_layers():
+        change = records.read_change(layer.change_id) if layer.change_id else None
+        is_correction = change and not change.description.startswith(SOURCE_DESCRIPTION_PREFIX)
+        if layer.period_s == WHOLE_INTERVALS:
+            cells = decode_chunk(layer.content).align_cells(block, records.interval_s)
+            for values in cells.values.values():
+                is_overridden |= (
+                    ~np.isnan(values) if is_correction or layer.is_undone else values == TOMBSTONE
+                )
+    return encode_chunk(block.select_cells(dict.fromkeys(block.values, is_overridden)))
 
 
 def _finalize_unknown_change(records: Records, layer: Layer) -> Layer | None:

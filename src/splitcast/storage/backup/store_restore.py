@@ -12,20 +12,21 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass, field
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 
 from splitcast.errors import CorruptStoreError
 from splitcast.schema.readings import ReadingBlock
 from splitcast.schema.region_parameters import RegionParameters
 from splitcast.settings.site_configuration import SiteConfiguration
-from splitcast.storage.backup.restoration import ChunkComparison, Restoration
+from splitcast.storage.backup.restoration import DESCRIPTION_PREFIX, ChunkComparison, Restoration
 from splitcast.storage.backup.salvage import LossError, Losses, salvage_store
 from splitcast.storage.common.environment import DATA_FILE, has_store, replace_data_file
 from splitcast.storage.common.lock import lock_store
 from splitcast.storage.readings.aliases import find_stored_aliases
 from splitcast.storage.readings.changes import OperationWriter
 from splitcast.storage.readings.chunks import EMPTY_BLOCK
+from splitcast.storage.readings.loss_report import REPORT_FILES, Loss, read_loss, save_loss
 from splitcast.storage.readings.operations import (
     ImportReadings,
     Operation,
@@ -82,13 +83,29 @@ class StoreRestore:
         restoration = Restoration(store, self._backup, aliases, expiry_end)
         result.filled = restoration.fill_gaps(
             writer or partial(_preview_import, store),
-            f"restore {self._backup_path.name}",
+            DESCRIPTION_PREFIX + self._backup_path.name,
             losses.outdated_spans if losses else (),
             b"" if losses else self._read_screening(store),
         )
         comparisons = restoration.compare_chunks(includes_gaps=writer is not None)
         self._handle_differences(comparisons, configuration.manifest.parameters)
         return result
+
+    def add_loss_reports(
+        self, writer: OperationWriter, save_report: Callable[[str, Loss], None]
+    ) -> OperationWriter:
+        """Return `writer`, which first passes the backup's reports on if it gets any reading.
+
+        A store that has all of the backup's readings has its reports too, or has dismissed them.
+        """
+        copy_once = cache(partial(self._copy_loss_reports, save_report))
+
+        def write_operation(operation: Operation) -> OperationResult:
+            if isinstance(operation, ImportReadings):
+                copy_once()
+            return writer(operation)
+
+        return write_operation
 
     def preview_store(self) -> ReadingsResult:
         if not has_store(self._directory):
@@ -112,6 +129,8 @@ class StoreRestore:
         report_losses: Callable[[Losses], None],
     ) -> ReadingsResult:
         """`create_archive` returns the directory in which a corrupt store is kept."""
+        if not has_store(self._directory):
+            self._copy_loss_reports(self._save_report)
         if not has_store(self._directory) and self._link_backup():
             result = ReadingsResult(is_copy=True)
         elif corruption := self._find_corruption():
@@ -121,6 +140,8 @@ class StoreRestore:
                     raise LossError(losses)
                 result = self._fill_salvaged_store(copy, losses)
                 report_losses(losses)
+                if result.is_copy:
+                    self._copy_loss_reports(self._save_report)
                 self._archive_store(create_archive() / self._directory.name)
                 self._replace_store(self._backup if result.is_copy else copy)
             result.corruption, result.source_version = corruption, losses.version
@@ -128,12 +149,12 @@ class StoreRestore:
             with closing(self._open_store()) as store:
                 with lock_store(self._directory, fcntl.LOCK_EX):
                     if is_empty := _is_empty(store):
+                        self._copy_loss_reports(self._save_report)
                         self._replace_store(self._backup)
-                result = (
-                    ReadingsResult(is_copy=True)
-                    if is_empty
-                    else self.restore_open_store(store, store.apply_operation)
-                )
+                result = ReadingsResult(is_copy=True)
+                if not is_empty:
+                    writer = self.add_loss_reports(store.apply_operation, self._save_report)
+                    result = self.restore_open_store(store, writer)
         with closing(self._open_store()) as store:
             # An empty post writes the commit marker, which a replaced store lacks.
             store.apply_operation(StoreReadings(time=time.time(), block=EMPTY_BLOCK))
@@ -141,6 +162,15 @@ class StoreRestore:
         result.backup_version = self._backup.get_version()
         result.source_version = max(result.source_version, result.backup_version)
         return result
+
+    def _copy_loss_reports(self, save_report: Callable[[str, Loss], None]) -> None:
+        for name in REPORT_FILES:
+            if loss := read_loss(self._backup.environment.directory.with_name(name)):
+                save_report(name, loss)
+
+    def _save_report(self, name: str, loss: Loss) -> None:
+        self._directory.parent.mkdir(mode=0o700, exist_ok=True)
+        save_loss(self._directory.with_name(name), loss)
 
     def _salvage_store(self, target: ReadingStore) -> Losses:
         aliases = self._configuration.detector_aliases

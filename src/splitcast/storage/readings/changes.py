@@ -31,6 +31,7 @@ from splitcast.storage.readings.operations import (
     ImportReadings,
     Operation,
     OperationResult,
+    PackLayers,
     RevertChange,
     RevertRepetitions,
     StoreReadings,
@@ -40,6 +41,7 @@ from splitcast.storage.readings.records import (
     CONTENT_PREFIXES,
     EXPIRY_PREFIX,
     LAYERS_PREFIX,
+    MAX_INDEX,
     is_revision_id,
 )
 from splitcast.storage.readings.stamps import STAMP_STEP, compute_next_stamp
@@ -52,6 +54,7 @@ MAX_DESCRIPTION_LENGTH = 200
 CHANGE_ID_SIZE = 4  # bytes
 MAX_CHANGE_ID_LENGTH = 64
 MAX_FINALIZED_COUNT = 50_000  # of revisions per retention pass
+MAX_PACKED_SPAN_COUNT = 100  # of transaction spans per retention pass
 
 OperationWriter = Callable[[Operation], OperationResult]
 
@@ -65,12 +68,13 @@ def add_aliases(writer: OperationWriter, aliases: dict[str, str]) -> OperationWr
 
 
 def plan_post(block: ReadingBlock, parts: Iterable[ReadingParts] = ()) -> StoreReadings:
-    now, parts = time.time(), tuple(parts)
-    is_history = any(
-        (each.timestamps < now - MAX_LIVE_READING_AGE_S).any()
-        for each in (block, *(item.block for item in parts))
+    history_end = int(now := time.time()) - MAX_LIVE_READING_AGE_S
+    parts = tuple(parts)
+    blocks = block, *(item.block for item in parts)
+    is_history = any((each.timestamps < history_end).any() for each in blocks)
+    return StoreReadings(
+        time=now, block=block, parts=parts, imported=is_history, history_end=history_end
     )
-    return StoreReadings(time=now, block=block, parts=parts, imported=is_history)
 
 
 class ChangePlanner:
@@ -219,6 +223,22 @@ class ChangePlanner:
                 return True
         return False
 
+    def select_switched(
+        self, changes: Iterable[Change], is_undone: bool, after_stamp: int | None = None
+    ) -> list[Change]:
+        """Return the changes that `plan_reversal` would switch to `is_undone`.
+
+        With `after_stamp`, only those whose last undo or redo followed that stamp.
+        """
+        return [
+            change
+            for change in changes
+            if change.is_undone != is_undone
+            or change.is_unfinished
+            or self.is_partly_reverted(change)
+            if after_stamp is None or change.reversal_stamp > after_stamp
+        ]
+
     def plan_reversal(
         self, selection: Change | list[Change], is_undone: bool
     ) -> Iterator[Operation]:
@@ -260,10 +280,13 @@ class ChangePlanner:
             yield create_operation(time=time.time(), **fields)
 
     def list_repetition_reversals(self, changes: Sequence[Change]) -> list[Change]:
-        """Return the changes that `plan_repetition_reversal` has made for the same `changes`."""
-        digest = _compute_changes_digest(changes)
-        candidates = self.store.list_changes(includes_revisions=False)
-        return [item for item in candidates if item.selection_digest == digest]
+        """Return the changes that `plan_repetition_reversal` has made for any of `changes`."""
+        digest, change_ids = _compute_changes_digest(changes), {x.change_id for x in changes}
+        return [
+            item
+            for item in self.store.list_changes(includes_revisions=False)
+            if item.selection_digest == digest or not change_ids.isdisjoint(item.reverted_ids)
+        ]
 
     def plan_finalization(
         self, selection: Change | list[Change], now: float
@@ -293,6 +316,7 @@ class ChangePlanner:
         for change in changes:
             yield from self.plan_finalization(change, now)
         yield from self.plan_finalization(posts, now)
+        yield from self._plan_packing()
         span_s = self.store.chunk_span_s
         expiry_end, limit = ((readings_before - each) // span_s * span_s for each in (0, delay_s))
         for start, end in self._list_spans(None, limit, EXPIRY_PREFIX) or [(limit, limit)]:
@@ -303,13 +327,30 @@ class ChangePlanner:
     def measure_recent_gaps(self, now: int) -> int:
         """Return the time without readings among the last CLOCK_EVIDENCE_S with readings.
 
-        Any such gap may be the jump of a wrong clock that the site and its feed share.
+        Any such gap may be the jump of a wrong clock that the site and its feed share. The span
+        that retention has emptied is no gap.
         """
         span_s = self.store.chunk_span_s
         with self.store.open_records() as records:
             indexes = records.list_indexes(CHUNK_PREFIX, None, now + 1)
-        recent = indexes[-max(CLOCK_EVIDENCE_S // span_s, 2) :]
-        return (now // span_s + 1 - recent[0] - len(recent)) * span_s if recent else 0
+            deleted_end = records.metadata.deleted_end
+        if not (recent := indexes[-max(CLOCK_EVIDENCE_S // span_s, 2) :]):
+            return 0
+        first = max(recent[0], deleted_end // span_s) if deleted_end <= now else recent[0]
+        return (now // span_s + 1 - first - sum(index >= first for index in recent)) * span_s
+
+    def _plan_packing(self) -> Iterator[Operation]:
+        """Free the space that the layers of a format before 5 take, a part in each pass."""
+        with self.store.open_records() as records:
+            packed_index = records.metadata.packed_index
+        if packed_index == MAX_INDEX:
+            return
+        ends = (
+            end // self.store.chunk_span_s for _, end in self._list_spans(None, None, LAYERS_PREFIX)
+        )
+        end_indexes = [*(index for index in ends if index > packed_index), MAX_INDEX]
+        for end_index in end_indexes[:MAX_PACKED_SPAN_COUNT]:
+            yield PackLayers(time=time.time(), end_index=end_index)
 
     def _split_changes(self, changes: Sequence[Change]) -> Iterator[dict[str, Any]]:
         """Yield the fields of an operation for each span, with the changes that overlap it.

@@ -16,6 +16,7 @@ from splitcast.storage.readings.chunks import (
     split_block,
 )
 from splitcast.storage.readings.layers import (
+    RETAINED,
     REVISIONS_ID,
     WHOLE_INTERVALS,
     Layer,
@@ -29,8 +30,15 @@ from splitcast.storage.readings.layers import (
 )
 from splitcast.storage.readings.operations import OperationResult
 from splitcast.storage.readings.parts import mark_intervals
-from splitcast.storage.readings.records import Records, Revision, is_revision_id
+from splitcast.storage.readings.records import (
+    EXPIRY_PREFIX,
+    Records,
+    Revision,
+    get_key,
+    is_revision_id,
+)
 from splitcast.storage.readings.repetitions import select_covered_cells
+from splitcast.storage.readings.retention import create_retained_layer
 from splitcast.storage.readings.selection import is_superseded, select_layers, split_unchanged_cells
 from splitcast.storage.readings.stamps import (
     decode_chunk,
@@ -72,6 +80,18 @@ class ChunkWrite:
         pairs = zip(stored_layers, self.layers, strict=True)
         self._is_renamed = any(old.content is not new.content for old, new in pairs)
 
+    def exempt_layers(self, new_layers: list[Layer], stamp: int, is_post: bool) -> list[Layer]:
+        """Return `new_layers` such that their readings, and no others, are exempt from retention.
+
+        A post exempts no value that it only repeats.
+        """
+        interval_s, exempt = self._records.interval_s, new_layers
+        if not self._records.has_key(get_key(EXPIRY_PREFIX, self._index)):  # absent, or exempt
+            return [replace(x, content=replace(x.content, imported=True)) for x in new_layers]
+        if is_post:
+            exempt, _ = split_unchanged_cells(new_layers, self.layers, self.previous, interval_s)
+        return new_layers + ([create_retained_layer(exempt, stamp, interval_s)] if exempt else [])
+
     def set_new_layers(self, new_layers: Sequence[Layer], stamp: int) -> None:
         interval_s, self.new_layers = self._records.interval_s, list(new_layers)
         layers = [*self.layers, *new_layers]
@@ -96,7 +116,7 @@ class ChunkWrite:
             self._write_revision(Revision(self._index, change_id, own))
             own = _set_change_id(own, REVISIONS_ID)
         if self._is_appendix:
-            layers = [*own, *final] if own else []
+            layers = [*own, *final] if own or any(x.period_s == RETAINED for x in final) else []
             self._records.write_appendix(self._index, self.new_layers[0].content, layers)
         else:
             self._write_chunk(self.merged, combine_layers([*self.layers, *own, *final], interval_s))
@@ -257,13 +277,13 @@ class ChunkWrite:
 
 
 def split_into_layers(
-    block: ReadingBlock, parts: Iterable[ReadingParts], imported: bool, stamp: int, span_s: int
+    block: ReadingBlock, parts: Iterable[ReadingParts], stamp: int, span_s: int
 ) -> dict[int, list[Layer]]:
     """Return the layers of a write by chunk index, in ascending order."""
     layers: dict[int, list[Layer]] = defaultdict(list)
     for item in (ReadingParts(WHOLE_INTERVALS, block), *parts):
         for rows in split_block(item.block, span_s):
-            content = set_stamp(create_chunk(rows, 0, imported), stamp)
+            content = set_stamp(create_chunk(rows), stamp)
             layers[rows.timestamps.item(0) // span_s].append(
                 Layer("", content, period_s=item.period_s)
             )

@@ -38,6 +38,7 @@ from splitcast.storage.readings.stamps import (
 WHOLE_INTERVALS = 0
 BARRIERS = -1  # each cell invalidates the older parts of its interval
 EXEMPTIONS = -2  # the whole value with the stamp of such a cell invalidates no part
+RETAINED = -3  # the reading of such a cell never expires; see retention.py
 
 REVISIONS_ID = "*"  # the change_id of the merged layers of all revisions
 
@@ -46,7 +47,7 @@ class Layer(Struct, frozen=True, array_like=True):
     change_id: str  # "" for writes that cannot be undone
     content: Chunk
     is_undone: bool = False
-    period_s: int = WHOLE_INTERVALS  # or that of parts, or BARRIERS
+    period_s: int = WHOLE_INTERVALS  # or that of parts, or one of the negative constants
 
 
 def combine_layers(

@@ -12,6 +12,7 @@ from splitcast.system.files import replace_file
 
 LOSS_FILE = "lost-readings.json"  # a loss that is proven
 GAP_FILE = "unverified-stop.json"  # a stop that cannot be told from a rollback
+REPORT_FILES = (LOSS_FILE, GAP_FILE)
 
 
 class Loss(msgspec.Struct, frozen=True):
@@ -44,12 +45,15 @@ def save_loss(path: Path, loss: Loss) -> None:
     replace_file(path, msgspec.json.encode(merge_losses(read_loss(path), loss)))
 
 
+def create_rollback_loss(store: ReadingStore) -> Loss:
+    latest = store.get_latest_timestamp()
+    return Loss(latest or 0, int(time.time()), latest and latest + store.interval_s)
+
+
 def report_rollback(store: ReadingStore) -> None:
     """Report that `store` is behind its marker, if it is, before a command's write hides that."""
     state_directory = store.environment.directory.parent
     with closing(open_version_marker(state_directory.parent)) as marker:
         if marker.read_id() > (version := store.get_version()):
-            latest = store.get_latest_timestamp()
-            loss = Loss(latest or 0, int(time.time()), latest and latest + store.interval_s)
-            save_loss(state_directory / LOSS_FILE, loss)
+            save_loss(state_directory / LOSS_FILE, create_rollback_loss(store))
             marker.update_existing_files(version)

@@ -15,6 +15,7 @@ from splitcast.schema.readings import ReadingBlock, ReadingParts
 
 UNDO_PERIOD_DAYS = 90
 LOST_CHANGE_DESCRIPTION = "a change whose record was corrupt"
+SOURCE_DESCRIPTION_PREFIX = "source "  # of the change of a pulled source
 
 
 class Change(Struct, kw_only=True):
@@ -36,6 +37,7 @@ class Change(Struct, kw_only=True):
     is_unfinished: bool = False  # an import or deletion that lacks its last operation
     selection_digest: str = ""  # of a deletion's span and detectors, or of an undo's change ids
     latest_chunk_start: int = 0  # in the store at its last write, whose clock may have been behind
+    reverted_ids: tuple[str, ...] = ()  # the changes whose repetitions it has undone
 
     def is_past_undo_period(self, now: float, wall_time: float) -> bool:
         """The period starts at `latest_chunk_start` if the clock was behind that at the change.
@@ -115,6 +117,7 @@ class StoreReadings(_Operation, frozen=True, kw_only=True, tag="StoreReadings"):
     block: ReadingBlock  # NaN leaves a stored value unchanged
     parts: tuple[ReadingParts, ...] = ()
     imported: bool = False  # exempt from retention
+    history_end: int | None = None  # limits that to the new values in chunks with an earlier row
     is_split: bool = False  # the request has several operations
     position: int = 0  # among those
     rows_digest: str = ""  # of all those, if the client chose the request_id
@@ -137,6 +140,22 @@ class RestorePulledValues(_Operation, frozen=True, kw_only=True, tag="RestorePul
     source: str
     source_time: int
     content: ReadingParts
+
+
+class RestoreDeletions(_Operation, frozen=True, kw_only=True, tag="RestoreDeletions"):
+    """Records the deletions of a backup, so that an older one fills none. It hides no value."""
+
+    change_id: str
+    description: str
+    tombstones: ReadingBlock
+    imported: bool  # exempt from retention, like the readings that they have deleted
+
+
+class RestoreRecords(_Operation, frozen=True, kw_only=True, tag="RestoreRecords"):
+    """Adds the request ids and the ids of undone changes that only a backup has."""
+
+    requests: tuple[tuple[str, RequestRecord, int], ...] = ()  # see Records.restore_request
+    undone_ids: tuple[str, ...] = ()
 
 
 class ImportReadings(_Operation, frozen=True, kw_only=True, tag="ImportReadings"):
@@ -200,6 +219,12 @@ class ExpireReadings(_Operation, frozen=True, kw_only=True, tag="ExpireReadings"
     expiry_end: int = 0  # earlier readings have expired, if the proposer's clock is right
 
 
+class PackLayers(_Operation, frozen=True, kw_only=True, tag="PackLayers"):
+    """Rewrite the layers of the chunks before `end_index` that an earlier format has left."""
+
+    end_index: int
+
+
 class MergeRecords(_Operation, frozen=True, kw_only=True, tag="MergeRecords"):
     """Ends a restore."""
 
@@ -216,6 +241,9 @@ Operation = (
     StoreReadings
     | StorePulledReadings
     | RestorePulledValues
+    | RestoreDeletions
+    | RestoreRecords
+    | PackLayers
     | ImportReadings
     | DeleteReadings
     | RevertChange

@@ -12,14 +12,15 @@ prefix. Every value has a checksum.
     l CHUNK_INDEX            the layers of a chunk that has such a change, tombstones or parts
     m                        the metadata
     p CHUNK_INDEX PERIOD     parts of intervals, in format 2 only
-    q REQUEST_NUMBER         a request id, to delete the oldest
+    q REQUEST_NUMBER [REQUEST_ID]   a request id, to delete the oldest; a restored one has both
     r REQUEST_ID             the result of that request
     s CHUNK_INDEX PERIOD START SOURCE   the values that a pulled source has last sent, from START
     u CHUNK_INDEX NAME       a revision: layers that only an undo reads
     v VERSION CHUNK_INDEX    one per chunk: the version and the checksum of its newest write
 
-Format 1 had only c, e, m and v, format 2 no stamps, and format 3 no a, s or u and no checksum in
-v. `migration.py` reads the first two. The first write marks a store as format 4.
+Format 1 had only c, e, m and v, format 2 no stamps, format 3 no a, s or u and no checksum in v, and
+format 4 no packed or RETAINED layers and no restored request ids. `migration.py` reads the first
+two. The first write marks a store as format 5.
 """
 
 from collections.abc import Callable, Iterator
@@ -36,17 +37,19 @@ from msgspec.structs import replace
 from splitcast.errors import CorruptStoreError, StorageError
 from splitcast.storage.common.checksums import CHECKSUM_SIZE, add_checksum, verify_checksum
 from splitcast.storage.readings import migration
-from splitcast.storage.readings.chunks import CHUNK_INTERVALS, Chunk
+from splitcast.storage.readings.chunks import CHUNK_INTERVALS, Chunk, count_readings
 from splitcast.storage.readings.layers import (
+    REVISIONS_ID,
     WHOLE_INTERVALS,
     Layer,
     combine_layers,
     has_imported_content,
 )
 from splitcast.storage.readings.operations import Change, FinalChange, RequestRecord
+from splitcast.storage.readings.packing import pack_content, unpack_content
 from splitcast.storage.readings.stamps import STAMP_STEP, has_tombstones, merge_newest
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 FIRST_STAMPED_FORMAT = 3
 REQUEST_LIMIT = 32_768  # ids that are remembered: 22 days of one request a minute
 REVISION_ID_PREFIX = "p"  # sorts after the ids of all other changes, which are hexadecimal
@@ -66,6 +69,7 @@ REVISION_PREFIX = b"u"
 VERSION_PREFIX = b"v"
 CONTENT_PREFIXES = (CHUNK_PREFIX, LAYERS_PREFIX, PARTS_PREFIX)
 LARGE_VALUE_BYTES = 32_768
+MIN_RELATIVE_SHARE = 1 / 8  # of the chunk's bytes, for a layer to refer to the chunk's values
 INTEGER_SIZE = 8
 MIN_INDEX, MAX_INDEX = -(1 << 63), (1 << 63) - 1
 
@@ -85,6 +89,8 @@ class Metadata(Struct):
     expiry_end: int = 0  # see ExpireReadings
     legacy_index: int = 0  # the last applied_index in an earlier format
     legacy_version: int = 0  # stands for the version of a chunk that was emptied in format 2
+    deleted_end: int = 0  # retention has deleted no chunk from this time on
+    packed_index: int = MIN_INDEX  # the layers of all earlier chunks are packed
 
 
 class _StoredLayer(Struct, array_like=True):
@@ -94,6 +100,8 @@ class _StoredLayer(Struct, array_like=True):
     content_index: int | None  # None stands for the values of the current chunk
     period_s: int = WHOLE_INTERVALS
     stamps: list[bytes] = []
+    is_packed: bool = False  # see packing.py
+    is_relative: bool = False  # its packed content refers to values of the current chunk
 
 
 class StoredLayers(Struct, array_like=True):
@@ -193,7 +201,7 @@ class Records:
         metadata = self._read_record(METADATA_KEY, Metadata)
         if metadata is None:
             self.require_consistency(not self.transaction.cursor().first(), "no metadata record")
-            return Metadata(FORMAT_VERSION, self.interval_s, version=0)
+            return Metadata(FORMAT_VERSION, self.interval_s, version=0, packed_index=MAX_INDEX)
         if metadata.format_version > FORMAT_VERSION or metadata.interval_s != self.interval_s:
             raise StorageError(
                 f"store {self._directory} has format_version {metadata.format_version} and "
@@ -387,10 +395,14 @@ class Records:
         self, stored: StoredLayers, current: Chunk | None, version: int | None = None
     ) -> list[Layer]:
         """`version` is that of the current chunk, if that is lost."""
-        contents = [msgpack.decode(content, type=Chunk) for content in stored.contents]
         layers = []
         for entry in stored.layers:
-            content = current if entry.content_index is None else contents[entry.content_index]
+            if entry.content_index is None:
+                content = current
+            elif entry.is_packed:
+                content = unpack_content(stored.contents[entry.content_index], current)
+            else:
+                content = msgpack.decode(stored.contents[entry.content_index], type=Chunk)
             self.require_consistency(content)
             assert content
             content = replace(content, imported=entry.imported, stamps=entry.stamps)
@@ -490,6 +502,9 @@ class Records:
     def write_pulled_values(self, record: PulledValues) -> None:
         self._write_record(record.get_key(), replace(record, stamp=self.metadata.stamp))
 
+    def delete_pulled_values(self, key: PulledKey) -> None:
+        self._write_record(key.encode_key(), None)
+
     def read_change(self, change_id: str) -> Change | None:
         change = self._read_record(CHANGE_PREFIX + change_id.encode(), Change)
         return change and migration.convert_change(change, self.metadata.legacy_version)
@@ -544,11 +559,19 @@ class Records:
         if not self.has_key(key):
             self.metadata.request_count = number = self.metadata.request_count + 1
             self._write_record(get_key(REQUEST_NUMBER_PREFIX, number), request_id)
-            oldest_key = get_key(REQUEST_NUMBER_PREFIX, number - REQUEST_LIMIT)
-            if oldest_id := self._read_record(oldest_key, str):
+            prefix = get_key(REQUEST_NUMBER_PREFIX, number - REQUEST_LIMIT)
+            for oldest_key in [prefix + suffix for suffix in self._scan_keys(prefix)]:
+                oldest_id = self._read_record(oldest_key, str) or ""
                 self._write_record(oldest_key, None)
                 self._write_record(REQUEST_PREFIX + oldest_id.encode(), None)
         self._write_record(key, request)
+
+    def restore_request(self, request_id: str, request: RequestRecord, later_count: int) -> None:
+        """Add an unknown id, as if `later_count` ids had followed it. It displaces no other."""
+        if not (self.read_request(request_id) or later_count >= REQUEST_LIMIT):
+            prefix = get_key(REQUEST_NUMBER_PREFIX, self.metadata.request_count - later_count)
+            self._write_record(prefix + request_id.encode(), request_id)
+            self._write_record(REQUEST_PREFIX + request_id.encode(), request)
 
     def read_requests(self) -> Iterator[tuple[str, RequestRecord]]:
         """Yield each id with its record, oldest first."""
@@ -639,10 +662,24 @@ def _encode_layers(
     entries = []
     for layer in layers:
         content, data = layer.content, _encode_values(layer.content)
-        index = None if data == current_data else indexes.setdefault(data, len(indexes))
+        index, packed, is_relative = None, None, False
+        if data != current_data:
+            is_relative = current is not None and _may_refer_to_chunk(layer, current)
+            if layer.period_s <= 0:  # parts are dense, and each of their posts rewrites them
+                packed = pack_content(content, current if is_relative else None)
+            index = indexes.setdefault(packed or data, len(indexes))
         fields = layer.change_id, layer.is_undone, content.imported, index, layer.period_s
-        entries.append(_StoredLayer(*fields, content.stamps))
+        is_packed = packed is not None
+        entries.append(_StoredLayer(*fields, content.stamps, is_packed, is_packed and is_relative))
     return entries, list(indexes)
+
+
+def _may_refer_to_chunk(layer: Layer, current: Chunk) -> bool:
+    """Corrections keep their own values, so that they outlast a corruption of the chunk."""
+    if layer.period_s or layer.change_id == REVISIONS_ID or layer.is_undone:
+        return False
+    is_large = layer.content.count_value_bytes() >= MIN_RELATIVE_SHARE * current.count_value_bytes()
+    return is_large and count_readings(layer.content) > 0
 
 
 def _encode_values(chunk: Chunk) -> bytes:

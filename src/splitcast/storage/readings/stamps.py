@@ -205,7 +205,7 @@ def remove_tombstones(chunk: Chunk) -> Chunk | None:
         return chunk
     block = decode_chunk(chunk)
     masks = {quantity: np.isfinite(values) for quantity, values in block.values.items()}
-    return encode_chunk(block.select_cells(masks), chunk.imported)
+    return encode_chunk(block.select_cells(masks).remove_empty_columns(), chunk.imported)
 
 
 @lru_cache(maxsize=2)

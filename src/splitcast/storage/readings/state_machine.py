@@ -12,10 +12,17 @@ from splitcast.storage.readings.appendices import (
     select_covered_layers,
 )
 from splitcast.storage.readings.chunk_write import ChunkWrite, split_into_layers
-from splitcast.storage.readings.chunks import Chunk, count_differences, create_tombstones
-from splitcast.storage.readings.layers import BARRIERS, Layer, can_expire, mark_layers
+from splitcast.storage.readings.chunks import (
+    Chunk,
+    count_differences,
+    create_chunk,
+    create_tombstones,
+    find_readings,
+)
+from splitcast.storage.readings.layers import BARRIERS, Layer, compute_readings, mark_layers
 from splitcast.storage.readings.migration import read_former_request
 from splitcast.storage.readings.operations import (
+    SOURCE_DESCRIPTION_PREFIX,
     Change,
     DeleteReadings,
     ExpireReadings,
@@ -26,8 +33,11 @@ from splitcast.storage.readings.operations import (
     MergeRecords,
     Operation,
     OperationResult,
+    PackLayers,
     RequestRecord,
+    RestoreDeletions,
     RestorePulledValues,
+    RestoreRecords,
     RevertChange,
     RevertRepetitions,
     StorePulledReadings,
@@ -41,13 +51,21 @@ from splitcast.storage.readings.records import (
     create_revision_id,
 )
 from splitcast.storage.readings.repetitions import find_replaced_values
+from splitcast.storage.readings.retention import expire_chunk
 from splitcast.storage.readings.selection import (
     is_superseded,
     remove_overwriting_cells,
     remove_overwriting_parts,
     remove_written_cells,
 )
-from splitcast.storage.readings.stamps import POST_BIT, compute_next_stamp, set_stamp
+from splitcast.storage.readings.stamps import (
+    NO_STAMP,
+    POST_BIT,
+    compute_next_stamp,
+    decode_chunk,
+    encode_chunk,
+    set_stamp,
+)
 
 
 class StateMachine:
@@ -88,6 +106,12 @@ class StateMachine:
             case RestorePulledValues():
                 restore_pulled_values(self._records, operation)
                 result = OperationResult()
+            case RestoreDeletions():
+                result = self._restore_deletions(operation)
+            case RestoreRecords():
+                result = self._restore_records(operation)
+            case PackLayers():
+                result = self._pack_layers(operation)
             case JoinRepetition():
                 return OperationResult()
         if isinstance(operation, ImportReadings | DeleteReadings):
@@ -136,6 +160,12 @@ class StateMachine:
             if earlier and is_legacy:
                 new_layers = remove_written_cells(new_layers, write.layers, stamp)
             if new_layers:
+                first, end = (
+                    min(x.content.get_first_timestamp() for x in new_layers),
+                    operation.history_end,
+                )
+                if operation.imported and (end is None or first < end):
+                    new_layers = write.exempt_layers(new_layers, stamp, is_post=end is not None)
                 write.set_new_layers(new_layers, stamp)
                 writes.append(write)
         result = sum(map(ChunkWrite.count_posted_readings, writes), OperationResult())
@@ -180,6 +210,8 @@ class StateMachine:
                     )
                     kept_count += conflict_count
             if new_layers:
+                if operation.imported:
+                    new_layers = write.exempt_layers(new_layers, stamp, is_post=False)
                 write.set_new_layers(new_layers, stamp)
                 writes.append(write)
         return self._extend_change(operation, writes) + OperationResult(kept=kept_count)
@@ -201,6 +233,50 @@ class StateMachine:
                 writes.append(write)
         pending = OperationResult(pending_intervals=pending_count)
         return self._extend_change(operation, writes) + pending
+
+    def _restore_deletions(self, operation: RestoreDeletions) -> OperationResult:
+        """In a cell with any stored content, even an undone one, a tombstone gets the stamp 0."""
+        records, stamp, writes = self._records, self._metadata.stamp, []
+        layers_by_index = split_into_layers(operation.tombstones, (), stamp, records.chunk_span_s)
+        for index, (layer,) in layers_by_index.items():
+            write, block = (
+                ChunkWrite(records, index, operation.aliases),
+                decode_chunk(layer.content),
+            )
+            if layers := write.read_all_layers():
+                marks = decode_chunk(
+                    set_stamp(create_chunk(mark_layers(layers, self._interval_s)), 0)
+                )
+                has_content = find_readings(marks.align_cells(block))
+                for stamps in block.stamps.values():
+                    stamps[has_content & (stamps != NO_STAMP)] = 0
+            if content := encode_chunk(block):
+                new_layers = [replace(layer, content=content)]
+                if operation.imported:
+                    new_layers = write.exempt_layers(new_layers, stamp, is_post=False)
+                write.set_new_layers(new_layers, stamp)
+                writes.append(write)
+        return self._extend_change(operation, writes)
+
+    def _restore_records(self, operation: RestoreRecords) -> OperationResult:
+        records = self._records
+        for request_id, request, later_count in operation.requests:
+            records.restore_request(request_id, request, later_count)
+        for change_id in operation.undone_ids:
+            if not (records.read_change(change_id) or records.read_final_change(change_id)):
+                records.write_final_change(FinalChange(change_id, is_undone=True))
+        return OperationResult()
+
+    def _pack_layers(self, operation: PackLayers) -> OperationResult:
+        records, metadata = self._records, self._metadata
+        for index in records.list_indexes(LAYERS_PREFIX, None, None):
+            if metadata.packed_index <= index < operation.end_index:
+                layers = records.read_layers(index, chunk := records.read_chunk(index))
+                records.write_chunk(
+                    index, chunk, compute_readings(layers, self._interval_s), layers
+                )
+        metadata.packed_index = max(metadata.packed_index, operation.end_index)
+        return OperationResult()
 
     def _revert_change(self, operation: RevertChange) -> OperationResult:
         change_ids, is_undone = set(operation.get_change_ids()), operation.is_undone
@@ -231,7 +307,11 @@ class StateMachine:
                 write.set_new_layers([Layer("", set_stamp(content, stamp))], stamp)
                 writes.append(write)
                 repeated_count += count_differences(None, content).added
-        return replace(self._extend_change(operation, writes), overwritten=repeated_count)
+        result = self._extend_change(operation, writes)
+        if writes and (change := self._records.read_change(operation.new_change_id)):
+            change.reverted_ids = tuple(sorted({*change.reverted_ids, *change_ids}))
+            self._records.write_change(change)
+        return replace(result, overwritten=repeated_count)
 
     def _finalize_change(self, operation: FinalizeChange) -> OperationResult:
         change_ids = set(operation.get_change_ids())
@@ -251,11 +331,11 @@ class StateMachine:
         return OperationResult()
 
     def _expire_readings(self, operation: ExpireReadings) -> OperationResult:
-        self._metadata.expiry_end = operation.expiry_end
+        metadata = self._metadata
+        metadata.expiry_end = operation.expiry_end
+        metadata.deleted_end = min(max(metadata.deleted_end, operation.end), operation.expiry_end)
         for index in self._records.list_indexes(EXPIRY_PREFIX, operation.start, operation.end):
-            chunk = self._records.read_chunk(index)
-            if can_expire(self._records.read_layers(index, chunk)):
-                self._records.delete_chunk(index, chunk)
+            expire_chunk(self._records, index)
         return OperationResult()
 
     def _end_restore(self, operation: MergeRecords) -> OperationResult:
@@ -267,13 +347,12 @@ class StateMachine:
     def _split_operation(
         self, operation: StoreReadings | ImportReadings, stamp: int
     ) -> dict[int, list[Layer]]:
-        return split_into_layers(
-            operation.block, operation.parts, operation.imported, stamp, self._records.chunk_span_s
-        )
+        span_s = self._records.chunk_span_s
+        return split_into_layers(operation.block, operation.parts, stamp, span_s)
 
     def _extend_change(
         self,
-        operation: ImportReadings | DeleteReadings | RevertRepetitions,
+        operation: ImportReadings | DeleteReadings | RevertRepetitions | RestoreDeletions,
         writes: list[ChunkWrite],
     ) -> OperationResult:
         if not writes:
@@ -289,6 +368,9 @@ class StateMachine:
             updated_at=operation.time,
             start=start,
             end=end,
+            is_unfinished=isinstance(
+                operation, RestoreDeletions
+            ),  # until the restore's last import
         )
         return self._commit_writes(writes, change, _count_writes(writes), operation.time)
 
@@ -328,7 +410,7 @@ class StateMachine:
             change_id=change_id,
             kind="post",
             description=(
-                f"source {operation.source}"
+                SOURCE_DESCRIPTION_PREFIX + operation.source
                 if isinstance(operation, StorePulledReadings)
                 else "POST /v1/readings"
             ),

@@ -1,6 +1,8 @@
 """The durable store of a site's readings. `records.py` describes its format."""
 
+import math
 import os
+import shutil
 import threading
 import time
 from collections import deque
@@ -47,11 +49,12 @@ from splitcast.storage.readings.records import (
     Records,
     get_key,
 )
+from splitcast.storage.readings.retention import select_retained_cells
 from splitcast.storage.readings.state_machine import StateMachine
 from splitcast.system.files import PRIVATE_MODE, replace_file
 
-MAP_SIZE = 64 << 30
-MAX_USED_SHARE = 7 / 8  # of MAP_SIZE; the rest is for retention, undos and fragmentation
+MIN_MAP_SIZE, MAX_MAP_SIZE = 64 << 30, 2 << 40
+MAX_USED_SHARE = 7 / 8  # of the map; the rest is for retention, undos and fragmentation
 MAX_CHUNKS_PER_TRANSACTION = 45  # one day of 1-minute readings
 MAX_READINGS_PER_TRANSACTION = 350_000  # 4.2 MB with three quantities
 MAX_READ_BYTES = 4 << 20  # after which a read ends its transaction
@@ -59,6 +62,7 @@ MAX_MAPPED_CHUNK_COUNT = 16
 MAX_KEPT_WRITE_COUNT, MAX_KEPT_WRITE_BYTES = 32, 1 << 20  # beside the newest one
 LARGE_SITE_WRITE_FACTOR = 8  # of both limits, so that a burst needs no pass over large chunks
 RESTORED_SCREENING_FILE = "screening-restored.msgpack"  # the next history starts with it
+FULL_STORE_REMEDY = "lower retention_days, or run `splitcast site finalize`"
 
 
 class _Summary(NamedTuple):
@@ -85,9 +89,10 @@ class ReadingStore:
         self._directory = state_directory / "readings"
         self.interval_s = interval_s
         self.chunk_span_s = interval_s * CHUNK_INTERVALS
+        self._map_size = compute_map_size(self._directory)
         self.environment = Environment(
             self._directory,
-            MAP_SIZE,
+            self._map_size,
             exclusive_reads,
             syncs_marker=True,
             allows_read_only=allows_read_only,
@@ -181,12 +186,12 @@ class ReadingStore:
 
         A logged operation that does not fit would block all later ones, including retention.
         """
-        max_bytes = MAX_USED_SHARE * MAP_SIZE
+        max_bytes = MAX_USED_SHARE * self._map_size
         is_addition = isinstance(operation, StoreReadings | ImportReadings)
         if is_addition and self.environment.count_used_bytes() > max_bytes:
             raise StorageError(
                 f"store {self._directory} is full, with {max_bytes / (1 << 30):.0f} GiB of "
-                "records; lower retention_days"
+                f"records; {FULL_STORE_REMEDY}"
             )
 
     def preview_operation(self, operation: Operation) -> OperationResult:
@@ -210,6 +215,10 @@ class ReadingStore:
             with self._commit_lock:  # or the caller would take a post for another process's write
                 pass
         return version
+
+    def get_stamp(self) -> int:
+        """Return the stamp of the newest operation."""
+        return self._get_summary().metadata.stamp
 
     def get_rewrite_version(self) -> int:
         """Return the newest version that a follower cannot reach by merging blocks."""
@@ -381,17 +390,29 @@ class ReadingStore:
                 ):
                     chunk = records.read_chunk(index := indexes.popleft())
                     is_expired = expiry_end and index * self.chunk_span_s < expiry_end
-                    if chunk and (not is_expired or _is_retained(records, index, chunk)):
-                        chunks.append(chunk)
                     byte_count += chunk.count_value_bytes() if chunk else 0
+                    if chunk and is_expired:
+                        chunk = _select_unexpired_readings(records, index, chunk)
+                    if chunk:
+                        chunks.append(chunk)
             if chunks:
                 yield merge_chunks(chunks)
 
 
-def _is_retained(records: Records, index: int, chunk: Chunk) -> bool:
+def compute_map_size(directory: Path) -> int:
+    """Return a size at which the store can fill the file system of `directory`, even if absent."""
+    existing = next(path for path in (directory, *directory.parents) if os.path.exists(path))
+    size_gib = math.ceil(shutil.disk_usage(existing).total / MAX_USED_SHARE / (1 << 30))
+    return min(max(size_gib << 30, MIN_MAP_SIZE), MAX_MAP_SIZE)
+
+
+def _select_unexpired_readings(records: Records, index: int, chunk: Chunk) -> Chunk | None:
     if chunk.imported:
-        return True
-    change_ids = {layer.change_id for layer in records.read_layers(index, chunk)}
+        return chunk
+    layers = records.read_layers(index, chunk)
+    change_ids = {layer.change_id for layer in layers}
     changes = map(records.read_change, [*change_ids, *records.list_revision_names(index)])
     now = time.time()
-    return any(change and not change.is_past_undo_period(now, now) for change in changes)
+    if any(change and not change.is_past_undo_period(now, now) for change in changes):
+        return chunk
+    return select_retained_cells(chunk, layers, records.interval_s)

@@ -10,7 +10,7 @@ l           the base of the step log (see `record_store.py`)
 `logged_steps.py` has the records of the steps. Version 1 had the base in `h`, the mark and
 whole shared files in a record `a`, and the change time of the seal's file as the seal. Version 2
 had a record `o` and no write number. Version 3 had no step log, and other operations in its
-entries. The first write migrates each.
+entries. Version 4 had fewer kinds of operations. The first write migrates each.
 """
 
 import os
@@ -35,7 +35,7 @@ from splitcast.storage.replica_log.record_store import RecordStore
 from splitcast.storage.replica_log.witness import Witness
 from splitcast.system.files import replace_file
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 SEAL_FILE = "seal"
 APPLIED_KEY, BASE_KEY, CONFIGURATION_KEY, HEADER_KEY, ORPHANS_KEY = b"a", b"b", b"c", b"h", b"o"
 ENTRY_PREFIX = b"e"

@@ -17,7 +17,7 @@ from splitcast.schema.problems import Problem
 from splitcast.schema.status import SiteStatus
 from splitcast.settings.subscription import get_subscription
 from splitcast.storage.common.environment import DATA_FILE
-from splitcast.storage.readings.store import MAP_SIZE, ReadingStore
+from splitcast.storage.readings.store import FULL_STORE_REMEDY, ReadingStore, compute_map_size
 from splitcast.storage.steps.checkpoints import CheckpointStore
 from splitcast.worker.history_reader import get_loadable_end
 from splitcast.worker.monitors.feed_monitor import (
@@ -194,8 +194,9 @@ def list_space_problems(directory: Path) -> list[Problem]:
 
 def list_capacity_problems(state_directory: Path) -> list[Problem]:
     path = state_directory / "readings" / DATA_FILE
-    if not path.exists() or (size := path.stat().st_size) < MAX_STORE_SHARE * MAP_SIZE:
+    map_size = compute_map_size(path.parent)
+    if not path.exists() or (size := path.stat().st_size) < MAX_STORE_SHARE * map_size:
         return []
-    message = f"the reading store has {size / (1 << 30):.0f} of at most {MAP_SIZE >> 30} GiB"
-    remedy = "lower retention_days, and stop feeds from revising values; a full store takes no post"
+    message = f"the reading store has {size / (1 << 30):.0f} of at most {map_size >> 30} GiB"
+    remedy = f"{FULL_STORE_REMEDY}; a full store takes no post"
     return [Problem("reading_store_nearly_full", "warning", message, remedy)]
