@@ -31,6 +31,7 @@ def test_sentence_follows_the_interval(ratio, result, text):
     )
     assert period.result == result
     assert text in period.summary
+    assert period.summary.startswith("Day (scored in 12 clock hours)")
 
 
 def test_few_hours_have_no_interval_and_few_labels_no_figures():

@@ -117,6 +117,14 @@ def test_map_shows_a_declared_closure_as_closed(tmp_path):
         dashboard.get_by_role("button", name="Save").click()
         expect(dashboard.locator("#map .detector[data-level=closed]")).to_have_count(1)
         expect(page.locator("#map .detector[data-level=closed]")).to_have_count(1)
+        closed = page.locator("#map .detector[data-level=closed]")
+        move_label = """(marker) => {
+            const label = document.querySelector(".site-label a");
+            const [target, box] = [marker, label].map((x) => x.getBoundingClientRect());
+            label.style.translate = `${target.x - box.x - 10}px ${target.y - box.y - 4}px`;
+        }"""
+        closed.evaluate(move_label)
+        closed.hover(timeout=10_000)  # it fails while another element covers the marker
         process.send_signal(signal.SIGINT)
 
 

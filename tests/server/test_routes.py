@@ -230,6 +230,14 @@ def test_background_response_has_a_bounded_number_of_attempts(api, monkeypatch, 
     assert next(speeds) == 6
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="OV4: each computation is outdated")
+@background_paths
+def test_background_response_is_answered_while_the_forecast_keeps_changing(api, monkeypatch, path):
+    speeds = count(1)
+    run_after_each_job(monkeypatch, lambda: publish_routes(api, next(speeds)))
+    assert api.send_request(encode_request(path)).status == 200
+
+
 def test_only_changed_blocks_and_their_routes_are_recomputed(api, monkeypatch):
     def publish_speeds(speed_of_b, length_m):
         routes = {"x": (Segment("a", length_m),), "y": (Segment("b", 1000),)}

@@ -27,7 +27,8 @@ METHOD = (
     "trained model. The error is the mean absolute error over all detectors and horizons, for one "
     "forecast in every 5 minutes (or interval, if longer), against readings that passed screening. "
     "An outage forecast is one for a detector that had not reported for 15 minutes (or 2 "
-    "intervals, if longer); it counts once the reading that it predicts has arrived. The 95% "
+    "intervals, if longer); it counts once the reading that it predicts has arrived. A "
+    "period counts each clock hour that has a scored forecast, even of one detector. The 95% "
     f"interval comes from the variation among {BLOCK_COUNT} consecutive blocks of the scored "
     "hours. The error of the congestion probability is its Brier score: the mean squared "
     "difference from 1 if the road was congested, and from 0 if not. The report contains no "
@@ -37,7 +38,7 @@ PERIODS = {  # name: (days, condition, title)
     "day": (1, scoring.ALL_FORECASTS, "Last 24 hours"),
     "week": (7, scoring.ALL_FORECASTS, "Last 7 days"),
     "month": (30, scoring.ALL_FORECASTS, "Last 30 days"),
-    "outages": (30, scoring.OUTAGE_FORECASTS, "Outages in the last 30 days"),
+    "outages": (30, scoring.OUTAGE_FORECASTS, "Detector outages in the last 30 days"),
 }
 CONGESTION_TITLE = "Congestion probability in the last 30 days"
 
@@ -136,7 +137,7 @@ def compute_period_gain(title: str, totals: NDArray[np.float64]) -> PeriodGain:
         _compute_gain_percent(*errors) if errors[1] else None
         for errors in totals.sum(axis=0)[:2].T.tolist()
     ]
-    subject = f"{title} ({len(totals)} h scored)"
+    subject = f"{title} (scored in {len(totals)} clock hour{'s' * (len(totals) > 1)})"
     if len(totals) < MIN_HOUR_COUNT:
         period.summary = (
             f"{subject}: too early to tell. The error is {abs(gain):.2f}% "

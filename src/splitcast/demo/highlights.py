@@ -9,6 +9,7 @@ from splitcast.demo.region import ROUTE_ID, DemoRegion
 from splitcast.demo.site import SiteSummary
 
 LIKELY_CONGESTION = 0.5  # as on the dashboard
+FLAG_TEXTS = {"undecided": "possibly closed", "stale": "silent", "planned": "in a declared period"}
 
 Title = Literal["Hub", "Pulled feed", "Jam", "Route", "Dead detector"]
 
@@ -91,7 +92,8 @@ def _describe_dead_detector(summary: SiteSummary, detector_id: str) -> str | Non
     flags = [flag for flag, ids in body["detector_flags"].items() if detector_id in ids]
     flow = body["forecasts"][detector_id][0]
     forecast = "no forecast" if flow is None else f"forecast {60 * flow:,.0f} veh/h"
-    return f"{detector_id} counts 0: {', '.join(flags) or 'no flag'}; {forecast}."
+    finding = " and ".join(FLAG_TEXTS.get(flag, flag.replace("_", " ")) for flag in flags)
+    return f"{detector_id} counts 0: {finding or 'no flag'}; {forecast}."
 
 
 def _format_clock(timestamp: str) -> str:

@@ -13,7 +13,7 @@ import csv
 import io
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Sequence
-from functools import cache
+from functools import cache, lru_cache
 from itertools import accumulate, compress, count
 from operator import itemgetter, ne
 from time import gmtime, strftime
@@ -32,7 +32,6 @@ from splitcast.ipc.forecast_content import (
     Block,
     BlockView,
     Content,
-    decode_block,
     decode_detector_table,
     decode_flags,
     join_arrays,
@@ -47,6 +46,7 @@ from splitcast.schema.forecast_schema import INCLUDED_FIELDS
 from splitcast.schema.quantities import HORIZONS_MIN, Quantity
 
 MAX_JOINED_COUNT = 256  # of the entries in one string; more are joined in chunks
+MAX_INDEXED_BLOCK_COUNT = 512  # whose flags stay decoded for temporary layouts
 ROW_BYTES = np.dtype(np.float32).itemsize * len(HORIZONS_MIN)  # in an array of a block
 
 SelectEntries = Callable[[list[bytes]], Sequence[bytes]]
@@ -92,7 +92,7 @@ class Detectors:
         subset.block_positions = [np.arange(len(positions))]
         subset.blocks_by_position = [0] * len(positions)
         indexes = [self.blocks_by_position[position] for position in positions]
-        blocks = {index: decode_block(content.blocks[index]) for index in dict.fromkeys(indexes)}
+        blocks = {index: view_block(content.blocks[index]) for index in dict.fromkeys(indexes)}
         rows = [
             (blocks[index].arrays, (position - self._block_starts[index]) * ROW_BYTES)
             for position, index in zip(positions, indexes, strict=True)
@@ -102,10 +102,10 @@ class Detectors:
             for name in rows[0][0]
         }
         flags: Flags = {}
-        selected_ids = set(subset.ids)
-        for block in blocks.values():
-            for flag, flagged_ids in block.flags.items():
-                flags.setdefault(flag, []).extend(selected_ids.intersection(flagged_ids))
+        flags_by_block = {key: _index_flags(bytes(block.flags)) for key, block in blocks.items()}
+        for detector_id, index in zip(subset.ids, indexes, strict=True):
+            for flag in flags_by_block[index].get(detector_id, ()):
+                flags.setdefault(flag, []).append(detector_id)
         return subset, Content((*content.parts[:2], msgpack.encode(Block(arrays, flags))))
 
     def has_same_labels(self, manifest: Manifest) -> bool:
@@ -158,8 +158,9 @@ class ResponseLayout(ABC):
 
     def render_block(self, index: int) -> None:
         positions = self._detectors.block_positions[index]
-        positions = positions[self._is_stale[positions]]
-        fields = {name: values.take(positions, 0) for name, values in self._fields.items()}
+        positions, fields = positions[self._is_stale[positions]], self._fields
+        if len(positions) < len(self.entries):
+            fields = {name: values.take(positions, 0) for name, values in fields.items()}
         self._encode_entries(index, positions.tolist(), fields)
         self._is_stale[positions] = False
         self.stale_blocks.remove(index)
@@ -175,12 +176,15 @@ class ResponseLayout(ABC):
     def _read_blocks(self, indexes: list[int]) -> None:
         """Compare all blocks in one pass, since a post changes a few detectors in most of them."""
         blocks = [view_block(self._blocks[index]) for index in indexes]
+        fields = _select_fields(blocks, self.content.summary.target, self._variant)
+        if not self._fields:  # the first content, of which every entry is stale
+            self._fields = fields
+            self._encoded_flags = [bytes(block.flags) for block in blocks]
+            self.block_flags[:] = map(decode_flags, self._encoded_flags)
+            return
         block_positions, is_changed = self._detectors.block_positions, np.zeros_like(self._is_stale)
         positions = np.concatenate([block_positions[index] for index in indexes])
-        fields = _select_fields(blocks, self.content.summary.target, self._variant)
         for name, values in fields.items():
-            if name not in self._fields:
-                self._fields[name] = np.zeros((len(is_changed), values.shape[1]), np.float32)
             # The bits are compared, because NaN differs from itself.
             previous = self._fields[name].take(positions, 0)
             changed_indexes = np.flatnonzero(previous.view(np.uint32) != values.view(np.uint32))
@@ -388,6 +392,11 @@ def group_flags(ids_by_flag: Flags) -> dict[str, list[str]]:
     return flags_by_id
 
 
+@lru_cache(MAX_INDEXED_BLOCK_COUNT)
+def _index_flags(encoded_flags: bytes) -> dict[str, list[str]]:
+    return group_flags(decode_flags(encoded_flags))
+
+
 def _format_time(timestamp: int | None) -> str | None:
     return None if timestamp is None else strftime("%Y-%m-%dT%H:%M:%SZ", gmtime(timestamp))
 
@@ -403,7 +412,7 @@ def _select_fields(blocks: list[BlockView], target: Quantity, variant: Variant) 
             arrays[name] = np.full_like(forecast, np.nan) if values is None else values
     for name, values in arrays.items():
         if variant.horizons != HORIZONS_MIN:
-            values = values[:, [HORIZONS_MIN.index(horizon) for horizon in variant.horizons]]
+            values = values.take([HORIZONS_MIN.index(horizon) for horizon in variant.horizons], 1)
         arrays[name] = values.round(get_decimal_count(target, name))
     return arrays
 

@@ -12,6 +12,7 @@ import { formatNumber } from "./format.js";
 import { describeNeighbor, describeNeighborUse } from "./terms.js";
 
 const RATE_SAMPLE_COUNT = 6;
+const STALE_AGE_S = 900; // from which the site flags its detectors as stale
 const PREDICTOR_LABELS = {
   served: "Served forecast",
   fallback: "Without neighbors",
@@ -30,8 +31,9 @@ export function findFeedStop({ problem_details: problems, latest_reading: latest
 function describeFeed(status, intervalS, formatter) {
   if (status.latest_reading === null) return ["No readings yet", "warning"];
   const text = formatter.formatRecentTime(status.latest_reading + intervalS, status.origin);
+  const isLate = status.origin - status.latest_reading - intervalS >= Math.max(STALE_AGE_S, 2 * intervalS);
   return findFeedStop(status, intervalS) === null
-    ? [`Readings up to ${text}`, "good"]
+    ? [`Readings up to ${text}`, isLate ? "warning" : "good"]
     : [`No readings since ${text}`, "bad"];
 }
 

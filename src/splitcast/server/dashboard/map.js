@@ -68,11 +68,13 @@ function addSite(siteId, site) {
   return (summary) => {
     state = summary.state;
     const usedCount = Object.keys(summary.forecast.neighbor_steps ?? {}).length;
-    const badge = PROCESS_STATES[state] ?? describeNeighborUse(usedCount, site.neighbors.length);
+    const isFeedDown = summary.forecast.detector_flags?.stale?.length === site.detectors.length;
+    const badge = isFeedDown
+      ? ["Feed down", "bad"]
+      : (PROCESS_STATES[state] ?? describeNeighborUse(usedCount, site.neighbors.length));
     label.className = `badge ${badge[1]}`;
     row.title = summary.problem ?? "";
-    const isFeedDown = summary.forecast.detector_flags?.stale?.length === site.detectors.length;
-    updateChildren(stateCell, createBadge(isFeedDown ? ["Feed down", "bad"] : badge));
+    updateChildren(stateCell, createBadge(badge));
     updateChildren(stepCell, formatNumber(summary.step));
     updateChildren(errorCell, formatter.formatValue(summary.errors.served?.[0]));
     updateChildren(pauseButton, state === "paused" ? "Resume" : "Pause");

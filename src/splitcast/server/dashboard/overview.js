@@ -61,7 +61,11 @@ export function listOtherFlags({ flags, annotations, isClosureDeclared }) {
     stale: flags.includes("no_readings"),
     warming_up: flags.includes("no_readings"),
   };
-  return flags.filter((flag) => !isImplied[flag]);
+  // A silent detector is undecided because of the neighbors, and not because of its own readings.
+  const isSilent = flags.includes("stale");
+  return flags
+    .filter((flag) => !isImplied[flag])
+    .map((flag) => (flag === "undecided" && isSilent ? "undecided_and_stale" : flag));
 }
 
 export class Overview {

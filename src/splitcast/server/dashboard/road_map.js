@@ -23,6 +23,7 @@ export class RoadMap {
     fitBounds();
     L.control.scale({ imperial: false }).addTo(this.map);
     this.map.createPane("detectors");
+    this.map.createPane("findings").style.zIndex = 620; // above the labels, and below the tooltips
     for (const [id, position] of positions) {
       const marker = L.circleMarker(position, { radius, className: "detector", pane: "detectors" });
       const listLines = () => describeDetector(id).map((line) => createElement("div", {}, line));
@@ -64,6 +65,7 @@ export class RoadMap {
       const hasFault = deviation.level !== "closed" && deviation.flags.some(isSuspect);
       if (!layers || this.#levels.get(id) === deviation.level + hasFault) continue;
       this.#levels.set(id, deviation.level + hasFault);
+      this.#moveMarker(layers[0], isUnusual(deviation) || hasFault ? "findings" : "detectors");
       layers[0].setRadius(this.radius + (isUnusual(deviation) ? 2.5 : 0));
       layers[0].getElement().classList.toggle("flagged", hasFault);
       for (const layer of layers) {
@@ -71,6 +73,15 @@ export class RoadMap {
         if (isUnusual(deviation) || hasFault) layer.bringToFront();
       }
     }
+  }
+
+  // Leaflet creates a new element for the marker.
+  #moveMarker(marker, pane) {
+    if (marker.options.pane === pane) return;
+    const { translate } = marker.getElement().style;
+    L.setOptions(marker.remove(), { pane });
+    const element = marker.addTo(this.map).getElement();
+    [element.tabIndex, element.style.translate] = [-1, translate];
   }
 
   showSelection(id) {

@@ -39,6 +39,12 @@ const FLAGS = {
     "Check the road and the feed. If it is real, declare it, or confirm the level if it will last.",
     [CLOSURE, EVENT, CONFIRM],
   ],
+  undecided_and_stale: [
+    "Uncertain estimate",
+    "warning",
+    "The last readings or the neighbors suggest unusual traffic, and no current reading confirms it.",
+    "Use the interval, and check the feed.",
+  ],
   disrupted: [
     "Traffic disrupted",
     "bad",
