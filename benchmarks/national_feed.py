@@ -30,7 +30,7 @@ from splitcast.schema.region_parameters import RegionParameters
 from splitcast.settings.site_configuration import SiteConfiguration
 from splitcast.sources.messages import SourceTask
 from splitcast.sources.pulling import iterate_polls, merge_results
-from splitcast.storage.readings.pulled import SourcePosition
+from splitcast.storage.readings.source_state import SavedSource
 
 MEASUREMENT_SITE_COUNT, LANE_COUNT = 20_500, 6
 TIME = "2024-05-14T06:00:00Z"
@@ -123,7 +123,7 @@ def run_polls(url, detector_count, uses_mapping):
     )
     mapping = msgspec.convert(MAPPING, FeedMapping) if uses_mapping else None
     task = SourceTask("national", Source(pull=settings, mapping=mapping), configuration)
-    polls = iterate_polls(task, SourcePosition)
+    polls = iterate_polls(task, SavedSource())
     for name in ("first", "second", "third", "fourth"):
         cpu_start, wall_start = time.process_time(), time.monotonic()
         poll = next(polls)

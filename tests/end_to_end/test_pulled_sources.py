@@ -185,3 +185,20 @@ def test_steady_pulled_speeds_give_a_new_site_its_travel_times(tmp_path):
         assert (route["route_id"], route["missing_detectors"]) == ("r", [])
         sample = b'splitcast_route_travel_time_seconds{route="r",horizon_min="15"}'
         wait_until(lambda: sample in send_request(site, "/metrics/forecasts").body)
+
+
+def test_hung_process_is_reported_and_replaced(tmp_path):
+    site = build_inventory(create_two_site_region(tmp_path))[0]
+    flows, log_path = {(start := int(time.time()) // 60 * 60 - 600): 501}, tmp_path / "site.log"
+    with (
+        run_feed_server(lambda _: format_reply(format_rows(flows))) as feed,
+        log_path.open("w") as log,
+        start_command("site", "run", site.directory, stderr=log) as server,
+    ):
+        options = "--url", feed.url, "--every", 0.2, "--timeout", 1, *write_options(tmp_path)
+        run_command("site", "source", site.directory, "agency", *options)
+        wait_until(lambda: read_flows(site))
+        list_source_processes(server.pid)[0].suspend()
+        wait_until(lambda: "has hung" in log_path.read_text())
+        flows[start + 60] = 502
+        wait_until(lambda: read_flows(site) == [501, 502])

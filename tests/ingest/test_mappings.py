@@ -227,3 +227,41 @@ def test_period_index_refuses_records_that_a_projection_renumbers(records):
     flow = {"value": "_value", "unit": "veh/interval"}
     with pytest.raises(InputError, match="select the array itself"):
         parse_document(document, records=records, flow=flow, **fields)
+
+
+@pytest.mark.parametrize("fields", [(0, 100), (1, 0), (1, 60)])
+@pytest.mark.parametrize("name", ["classes_per_lane", "classes_per_line"])
+def test_flanders_detector_that_was_unavailable_has_no_reading(name, fields):
+    text = (PAYLOAD_DIRECTORY / CASES[name]["files"][0]).read_text()
+    for old, new in {
+        "<beschikbaar>1": "<beschikbaar>{}",
+        "<beschikbaarheidsgraad>100": "<beschikbaarheidsgraad>{1}",
+        '"rekendata": {': '"beschikbaar": "{0}", "rekendata": {{"beschikbaarheidsgraad": "{1}", ',
+    }.items():
+        text = text.replace(old, new.format(*fields))
+    source = Source(mapping=read_mapping(MAPPING_DIRECTORY / f"{name}.toml"))
+    parser = create_site_parser(source, create_configuration(None, CASES[name]["detectors"]), NOW)
+    parsed = parser.parse_stream(io.BytesIO(text.encode()), "input")
+    assert (get_values(parsed), parsed.rejection_counts.get("missing")) == ({}, 20)
+
+
+@pytest.mark.parametrize(("ends", "flow"), [(["00:29"], None), (["00:29", "00:59"], 10)])
+def test_range_that_is_shorter_than_the_period_is_a_part(ends, flow):
+    times = [f"{TIME[:14]}00:{30 * index:02}Z/{TIME[:14]}{end}Z" for index, end in enumerate(ends)]
+    parsed = parse_document([{"id": "a", "t": time, "n": 5} for time in times])
+    assert get_values(parsed).get((START, "a", "flow")) == flow
+
+
+def test_delimiters_within_quotes_are_not_counted():
+    parsed = parse_document(f'id;t;n;shape\na;{TIME};5;"{"1," * 20}"\n', format="csv")
+    assert get_values(parsed) == {(START, "a", "flow"): 5}
+
+
+@pytest.mark.parametrize("declaration", ["", '<?xml version="1.0" encoding="utf-16"?>'])
+def test_encoding_option_applies_to_xml(declaration):
+    mapping = msgspec.convert(DEFAULTS | {"format": "xml", "records": "//r"}, FeedMapping)
+    source = Source(mapping=mapping, encoding="cp1252")
+    text = f"{declaration}<rows><r><id>ä</id><t>{TIME}</t><n>5</n></r></rows>"
+    parser = create_site_parser(source, create_configuration(None, ["ä"]), NOW)
+    parsed = parser.parse_stream(io.BytesIO(text.encode("cp1252")), "input")
+    assert get_values(parsed) == {(START, "ä", "flow"): 5}

@@ -2,6 +2,7 @@
 
 import gzip
 import os
+import re
 
 from splitcast.storage.readings.changes import plan_post
 from tests.support import datex
@@ -89,3 +90,59 @@ def test_broker_keeps_the_messages_that_were_not_stored(site, tmp_path):
             lambda: (poll := site.run_poll()) and site.get_flows() == expected and poll
         )
         assert [error.code for error in poll.errors] == ["source_malformed"]
+
+
+def write_file(directory, name, text, age_s):
+    (directory / name).write_text(text)
+    os.utime(directory / name, (0, START - age_s))
+
+
+def test_older_file_replaces_no_value_that_a_newer_one_has_repeated(site, tmp_path):
+    (directory := tmp_path / "in").mkdir()
+    site.start_source(directory=str(directory))
+    parts = f"timestamp,detector_id,flow,period_s\n{START},a,4,30\n{START + 30},a,90,30\n"
+    for text, age_s in ((format_csv(10), 9), (format_csv(10), 1), (format_csv(11), 5), (parts, 4)):
+        write_file(directory, f"{age_s}.csv", text, age_s)
+        read_all_files(site)
+        assert site.get_flows() == {(0, "a"): 10}
+
+
+def test_live_file_is_read_before_a_backlog_and_beside_a_looping_link(site, tmp_path):
+    (directory := tmp_path / "in").mkdir()
+    (directory / "loop").symlink_to("loop")
+    for minute in range(5):
+        write_file(directory, f"{minute}.csv", format_csv(1, minute), 1000 * (5 - minute))
+        write_file(directory, f"{minute}.md5", "0 file", 1000 * (5 - minute))
+    site.start_source(directory=str(directory))
+    site.run_polls(lambda poll: poll.results)
+    assert site.get_flows() == {(4, "a"): 1}
+    messages = [re.split("[:;]", str(error))[0] for error in read_all_files(site).errors]
+    assert (messages, len(site.get_flows())) == (["cannot read loop", "3.md5 is not readable"], 5)
+
+
+@needs_mosquitto
+def test_batch_keeps_the_order_of_parts_and_whole_values(site, tmp_path):
+    header = "timestamp,detector_id,flow,period_s\n"
+    with run_broker(tmp_path) as broker:
+        site.start_source(mqtt=broker.url)
+        site.run_poll()
+        parts, wholes = f"{START},a,4,30\n{START + 30},a,90,30\n", f"{START - 60},a,9,60\n"
+        broker.publish_messages(header + parts, header + wholes + f"{START},a,11,60\n")
+        site.wait_for_flows({(-1, "a"): 9})
+    assert site.get_flows() == {(-1, "a"): 9, (0, "a"): 11}
+
+
+@needs_mosquitto
+def test_redelivered_and_retained_messages_replace_no_correction(site, tmp_path):
+    with run_broker(tmp_path) as broker:
+        site.start_source(mqtt=broker.url)
+        site.run_poll()
+        broker.publish_messages(format_csv(9), retain=True)
+        broker.publish_messages(format_csv(10), format_csv(11))
+        site.wait_for_flows({(0, "a"): 11})  # the next poll would acknowledge them
+        site.correct_flow(0, 50)
+        site.start_source(mqtt=broker.url)
+        site.run_poll()
+        broker.publish_messages(format_csv(1, 1))
+        site.wait_for_flows({(1, "a"): 1})
+    assert site.get_flows() == {(0, "a"): 50, (1, "a"): 1}

@@ -168,7 +168,7 @@ def test_lanes_on_several_pages_are_summed_or_nothing_is_stored(site, style):
     assert not any("If-None-Match" in request.headers for request in feed.requests)
 
 
-def test_since_follows_the_newest_stored_reading_across_a_restart(site):
+def test_since_follows_the_newest_stored_reading_across_a_restart(site, wall_clock):
     with run_feed_server(lambda _: format_reply(CSV)) as feed:
         url = feed.url + "/?a={{since}}&b={{since:unix}}&c={{since:%d.%m. %H:%M}}"
         for _ in range(2):
@@ -278,7 +278,8 @@ def test_site_table_is_fetched_rarely_and_again_for_a_new_version(site):
         assert not any(list_codes(site.run_poll()) for _ in range(12))
         assert [request.path for request in feed.requests] == ["/table"] + ["/data"] * 12
         state.update(version=4, minute=1)
-        assert [list_codes(site.run_poll()) for _ in range(2)] == [["source_rows_rejected"], []]
+        assert list_codes(site.run_poll()) == ["source_waiting", "source_rows_rejected"]
+        assert list_codes(site.run_poll()) == []
     assert site.get_flows() == {(0, "a"): 10, (1, "a"): 10}
 
 
@@ -304,3 +305,10 @@ def test_redirect_from_plain_http_to_https_verifies_the_certificate(site, tmp_pa
             site.start_source(url=feed.url, ca_file=str(path))
             assert not site.run_poll().errors
     assert site.get_flows() == {(0, "a"): 15}
+
+
+def test_empty_reply_is_a_problem_only_before_the_first_record(site):
+    rows, tracker = [[], [{"id": "a", "t": START, "n": 5}], []], ProblemTracker("feed")
+    with run_feed_server(lambda _: format_reply(json.dumps({"rows": rows.pop(0)}))) as feed:
+        site.start_source(create_mapping(), url=feed.url)
+        assert [len(tracker.observe_poll(site.run_poll())) for _ in range(3)] == [1, 0, 0]

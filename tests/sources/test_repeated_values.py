@@ -2,6 +2,7 @@
 
 import random
 from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 
@@ -13,19 +14,23 @@ from splitcast.storage.backup.salvage import salvage_store
 from splitcast.storage.readings.changes import ChangePlanner, plan_post, run_operations
 from splitcast.storage.readings.operations import (
     ExpireReadings,
+    SourceUpdate,
     decode_operation,
     encode_operation,
 )
 from splitcast.storage.readings.posts import plan_pull
-from splitcast.storage.readings.pulled import FULL_SEGMENT_BYTES, find_source_position
+from splitcast.storage.readings.pulled import FULL_SEGMENT_BYTES, Pull
 from splitcast.storage.readings.store import ReadingStore
+from tests.support.feed_servers import format_reply, run_feed_server
 from tests.support.readings import START, create_block, create_flows, get_cells
 
 
-def pull_block(store, block, period_s=0, source="feed", aliases=None):
+def pull_block(store, block, period_s=0, source="feed", aliases=None, source_time=1, **options):
     submission = Submission([ReadingParts(period_s, block)], PostedRows(), (), 0, {}, [], [], False)
     service = ReadingService(store, store.apply_operation, None)
-    return service.store_pull(submission, source, 1, aliases or {})
+    return service.store_pull(
+        submission, Pull(source, source_time, aliases or {}, SourceUpdate(), **options)
+    )
 
 
 def delete_minute(store, minute, detector_id):
@@ -70,7 +75,7 @@ def test_store_follows_only_the_changes_of_a_source(
             changed = {key: n for key, n in published.items() if pulled.get(key) != n}
             commit_id = store.environment.get_commit_id()
             if step % 2:  # as a replica applies it, without the worker's selection
-                (operation,) = plan_pull([ReadingParts(0, block)], "feed", 1)
+                (operation,) = plan_pull([ReadingParts(0, block)], Pull("feed", 1))
                 result = store.apply_operation(decode_operation(encode_operation(operation)))
             else:
                 result = pull_block(store, block)
@@ -114,7 +119,6 @@ def test_new_interval_rewrites_only_the_last_segment(store, monkeypatch):
     with store.open_records() as records:
         segments = list(map(records.read_pulled_values, records.list_pulled_keys()))
         assert [segment.count_value_bytes() for segment in segments] == [8, 8, 8]
-        assert find_source_position(records, "feed").timestamp == START + 60 * minutes[-1]
 
 
 def test_repeated_parts_do_not_replace_the_correction_of_their_sum(store):
@@ -153,3 +157,38 @@ def test_pulled_values_expire_with_their_readings(store, monkeypatch):
     store.apply_operation(ExpireReadings(time=START, start=0, end=START + 86_400))
     with store.open_records() as records:
         assert not records.list_pulled_keys()
+
+
+def test_restore_replaces_the_older_values_of_a_rolled_back_record(store, tmp_path):
+    with closing(ReadingStore(tmp_path / "backup", 60)) as backup:
+        for each in (store, backup):
+            pull_block(each, create_block([0, 1], flow=4))
+        pull_block(backup, create_block([0], flow=5), source_time=9)
+        Restoration(store, backup, {}, 0).fill_gaps(store.apply_operation, "restore")
+    store.apply_operation(plan_post(create_block([0], flow=20)))  # the import of different.csv
+    pull_block(store, create_block([0], flow=5), source_time=10)
+    pull_block(store, create_block([1], flow=6), source_time=2)
+    assert get_flows(store) == {(0, "a"): 20, (1, "a"): 6}
+
+
+def test_values_that_expired_in_format_4_stay_removed(store, wall_clock):
+    for minute in (0, 100):  # release 0.7.0 saved no state
+        (operation,) = plan_pull([ReadingParts(0, create_block([minute], flow=4))], Pull("feed", 1))
+        store.apply_operation(operation)
+    with store.open_records(is_read_only=False) as records:
+        index = START // store.chunk_span_s
+        records.delete_chunk(index, records.read_chunk(index))
+        records.metadata.expiry_end = (index + 1) * store.chunk_span_s
+        records.write_metadata()
+    pull_block(store, create_block([0, 100], flow=5), source_time=2)
+    assert get_flows(store) == {(100, "a"): 5}
+
+
+def test_poll_of_only_unaligned_rows_reaches_the_observer(site):
+    observed = []
+    site.service.observer = SimpleNamespace(observe_submission=observed.append)
+    reply = format_reply(f"timestamp,detector_id,flow\n{START + 30},a,10\n")
+    with run_feed_server(lambda _: reply) as feed:
+        site.start_source(url=feed.url)
+        site.run_poll()
+    assert [x.posted_rows.unstated[0].tolist() for x in observed] == [[[0], [START + 30]]]

@@ -70,8 +70,8 @@ def run_broker(directory, password=None):
     path.write_text("\n".join(lines) + "\n")
     authentication = password and {"username": "site", "password": password}
 
-    def publish_messages(*payloads, retain=False):
-        messages = [("traffic/loops", payload, 1, retain) for payload in payloads]
+    def publish_messages(*payloads, retain=False, topic="traffic/loops"):
+        messages = [(topic, payload, 1, retain) for payload in payloads]
         publish.multiple(messages, "127.0.0.1", port, auth=authentication)
 
     with (

@@ -19,6 +19,7 @@ from splitcast.ingest.samples.pull_settings import PullSettings
 from splitcast.ingest.samples.source import Source
 from splitcast.ingest.service import ReadingService
 from splitcast.settings.site_configuration import SiteConfiguration
+from splitcast.storage.readings.pulled import Pull
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.system.files import decode_text
 
@@ -99,28 +100,25 @@ def preview_poll(
     """Poll once. Print the new or changed values as CSV, and the report to standard error."""
     from splitcast.sources.credentials import Credentials
     from splitcast.sources.messages import SourceTask
-    from splitcast.sources.polls import ProblemTracker
+    from splitcast.sources.polls import BACKLOG_CODES, ProblemTracker
     from splitcast.sources.pulling import iterate_polls, merge_results
 
     assert source.pull
     redact_text = Credentials(source.pull).redact_text
     service = ReadingService(store, store.preview_operation, store.preview_operation)
     task, tracker = SourceTask(name, source, configuration), ProblemTracker(name)
-    polls = iterate_polls(task, lambda: service.find_source_position(name), is_dry_run=True)
+    polls = iterate_polls(task, service.read_saved_source(name), is_dry_run=True)
     deadline, input_count, changed = time.monotonic() + source.pull.timeout, 0, []
     with closing(polls):
         for poll in polls:
+            poll.errors = [error for error in poll.errors if error.code not in BACKLOG_CODES]
             problems = tracker.observe_poll(poll)
             for result in poll.results:
                 click.echo(redact_text(format_report(result)), err=True)
                 input_count += 1
             if poll.results:
-                changed += service.select_changed_values(
-                    merge_results(poll).contents,
-                    name,
-                    poll.source_time,
-                    configuration.detector_aliases,
-                )
+                pull = Pull(name, poll.source_time, configuration.detector_aliases)
+                changed += service.select_changed_values(merge_results(poll).contents, pull)
             is_finished = input_count >= MAX_DRY_RUN_INPUT_COUNT or time.monotonic() > deadline
             if is_finished or not poll.has_backlog:
                 break

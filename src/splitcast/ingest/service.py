@@ -14,11 +14,8 @@ from splitcast.storage.readings.changes import ChangePlanner, OperationWriter, r
 from splitcast.storage.readings.operations import OperationResult
 from splitcast.storage.readings.post_writer import PostWriter
 from splitcast.storage.readings.posts import RequestKey, plan_pull, plan_request, split_contents
-from splitcast.storage.readings.pulled import (
-    SourcePosition,
-    find_source_position,
-    select_changed_values,
-)
+from splitcast.storage.readings.pulled import Pull, select_changed_values
+from splitcast.storage.readings.source_state import SavedSource, read_saved_source
 from splitcast.storage.readings.store import ReadingStore
 
 
@@ -92,36 +89,36 @@ class ReadingService:
         planner = ChangePlanner(self._store, detector_count)
         return run_operations(self._writer, planner.plan_import(contents, description, overwrite))
 
-    def store_pull(
-        self, submission: Submission, source: str, source_time: int, aliases: Mapping[str, str]
-    ) -> OperationResult:
-        """Store the values that `source` has not sent before. The others cause no write."""
-        contents = self.select_changed_values(submission.contents, source, source_time, aliases)
-        submission = submission._replace(contents=contents)
-        if contents:
+    def store_pull(self, submission: Submission, pull: Pull) -> OperationResult:
+        """Store the values that the source has not sent before. The others cause no write.
+
+        The result `is_conflict` if the session of `pull.update` has ended.
+        """
+        contents = self.select_changed_values(submission.contents, pull)
+        submission, result = submission._replace(contents=contents), OperationResult()
+        if contents or submission.posted_rows.has_unaligned_rows(self._store.interval_s):
             self.observer.observe_submission(submission)
-        result = run_operations(self._writer, plan_pull(contents, source, source_time))
+        for operation in plan_pull(contents, pull):
+            if (operation_result := self._writer(operation)).is_conflict:
+                return operation_result
+            result += operation_result
         if contents:
             self.observer.observe_result(submission, result)
         return result
 
     def select_changed_values(
-        self,
-        contents: Iterable[ReadingParts],
-        source: str,
-        source_time: int,
-        aliases: Mapping[str, str],
+        self, contents: Iterable[ReadingParts], pull: Pull
     ) -> list[ReadingParts]:
-        """Return what `store_pull` would write. The store repeats this test when it writes."""
+        """Return what `store_pull` would record. The store repeats this test when it writes."""
         changed = []
         for content in contents:
             with self._store.open_records() as records:
-                changed += select_changed_values(records, source, source_time, [content], aliases)
+                changed += select_changed_values(records, pull, [content])
         return changed
 
-    def find_source_position(self, source: str) -> SourcePosition:
+    def read_saved_source(self, source: str) -> SavedSource:
         with self._store.open_records() as records:
-            return find_source_position(records, source)
+            return read_saved_source(records, source)
 
 
 def create_submission(readings: ParsedReadings) -> Submission:

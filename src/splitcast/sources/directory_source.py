@@ -1,145 +1,183 @@
 """Reads each new or changed file of a directory. It never changes the directory."""
 
-import os
+import heapq
 import time
-from collections import deque
+from collections import defaultdict
 from contextlib import suppress
-from itertools import groupby
+from enum import IntEnum
 from pathlib import Path
-from typing import NamedTuple
 
-from splitcast.sources.documents import DocumentReader
-from splitcast.sources.http_source import SiteTableCache
-from splitcast.sources.messages import SourceTask
-from splitcast.sources.polls import FindPosition, Poll, Polls, SourceError
+from splitcast.sources.directory_index import (
+    MIN_UNCHANGED_S,
+    DirectoryIndex,
+    FileVersion,
+    build_read_error,
+    format_file_name,
+    identify_file,
+)
+from splitcast.sources.documents import DocumentReader, Wait
+from splitcast.sources.polls import Poll, Polls, SourceError
+from splitcast.sources.table_refresh import TableRefresher
+from splitcast.storage.readings.source_state import SavedSource
 
 DEFAULT_PERIOD_S = 1.0
-MIN_UNCHANGED_S = 1.0  # a file that has changed since may still be incomplete
-MAX_SCAN_SHARE = 0.1  # of the time, in a large directory
 RETRY_PERIOD_S = 60.0  # of a file that failed
-TEMPORARY_SUFFIXES = (".tmp", ".part", ".partial", ".filepart", ".crdownload", "~")
+MAX_RETRIES_PER_S = 20  # of all failed files
+LIVE_SPAN_NS = 120 * 10**9  # before the newest file of a scan
+BEHIND_AFTER_S = 60.0
 
 
-class _File(NamedTuple):
-    """One version of a file. They sort by age."""
-
-    modification_time: int  # Unix nanoseconds
-    name: str
-    size: int
-    change_time: int
+class _Priority(IntEnum):
+    LIVE = 0  # those of the newest scan first
+    BACKLOG = 1  # oldest first
+    REPETITION = 2  # files that are older than the store's newest, and retries; newest first
 
 
-class _DirectoryPuller:
-    """Reads the files that are newer than the store's first. A restart thus delays no live file."""
+class DirectoryPuller:
+    """The store orders values by their source times, so the files may be read in any order."""
 
-    def __init__(self, task: SourceTask, stored_time: int) -> None:
-        self._reader = reader = DocumentReader(task)
-        self._table, self._stored_time = SiteTableCache(task, reader), stored_time
+    def __init__(self, reader: DocumentReader, saved: SavedSource, is_dry_run: bool) -> None:
+        self._reader, self._table = reader, TableRefresher(reader, is_dry_run)
         self._directory = Path(reader.settings.directory or "")
-        self._first_seen: dict[_File, float] = {}  # monotonic times
-        self._finished: set[_File] = set()
-        self._inspected: set[_File] = set()  # for a site table
-        self._failures: dict[_File, tuple[float, SourceError]] = {}  # with the time of the retry
+        self._index = DirectoryIndex(self._directory)
+        self._stored_time = saved.state.source_time  # until the first files have been queued
+        self._queue: list[tuple[_Priority, int, int, FileVersion]] = []  # a heap
+        self._scan_count, self._caught_up_time = 0, time.monotonic()
+        self._uninspected: list[FileVersion] = []  # which may be site tables
+        self._waits: dict[FileVersion, Wait] = {}
+        # By code, and then by file in the order of their monotonic retry times
+        self._failures: defaultdict[str, dict[FileVersion, tuple[float, SourceError]]] = (
+            defaultdict(dict)
+        )
 
     def iterate_polls(self) -> Polls:
         period_s = self._reader.settings.every or DEFAULT_PERIOD_S
         while True:
-            start_time, poll = time.monotonic(), Poll()
+            self._table.refresh_table()
             try:
-                files = self._scan_directory()
-                delay_s = max(period_s, (time.monotonic() - start_time) / MAX_SCAN_SHARE)
-                poll.errors += self._table.refresh_table()
+                self._queue_files(*self._index.scan_directory())
             except SourceError as error:
-                yield Poll(errors=[error])
-                time.sleep(max(min(RETRY_PERIOD_S, 5 * period_s), error.retry_after_s))
+                delay_s = min(RETRY_PERIOD_S, 5 * period_s)
+                yield Poll(errors=[error], idle_s=delay_s)
+                time.sleep(delay_s)
                 continue
-            pending, is_settling = self._select_pending(files)
-            deadline = time.monotonic() + delay_s
-            # Files that were read before the restart give way to the next scan.
-            while pending and (time.monotonic() < deadline or pending[0][1] > self._stored_time):
-                yield self._read_file(*pending.popleft())
-            poll.errors += self._list_errors()
-            poll.has_backlog = bool(pending) or is_settling
-            yield poll
-            if not pending:
-                remaining_s = max(deadline - time.monotonic(), 0)
-                time.sleep(MIN_UNCHANGED_S if is_settling and remaining_s > 1 else remaining_s)
+            delay_s = max(period_s, self._index.min_period_s)
+            deadline = time.monotonic() + (
+                MIN_UNCHANGED_S if self._index.is_settling and delay_s > 1 else delay_s
+            )
+            self._queue_retries()
+            while self._queue:
+                if (file := heapq.heappop(self._queue)[-1]) in self._index.source_times:
+                    yield self._read_file(file)
+                    if time.monotonic() >= deadline:
+                        break
+            self._queue_retries()
+            if not self._queue or self._queue[0][0] == _Priority.REPETITION:
+                self._caught_up_time = time.monotonic()
+            idle_s = 0 if self._queue else max(deadline - time.monotonic(), 0)
+            has_backlog = bool(self._queue) or self._index.is_settling
+            yield Poll(errors=self._list_errors(), has_backlog=has_backlog, idle_s=idle_s)
+            if not self._queue:
+                time.sleep(max(deadline - time.monotonic(), 0))
+                self._caught_up_time = time.monotonic()
 
-    def _scan_directory(self) -> list[_File]:
-        files = []
-        try:
-            for entry in list(os.scandir(self._directory)):
-                if not (
-                    entry.name.startswith((".", "~$")) or entry.name.endswith(TEMPORARY_SUFFIXES)
-                ):
-                    with suppress(FileNotFoundError):
-                        if entry.is_file() and (status := entry.stat()).st_size:
-                            files.append(_identify_file(entry.name, status))
-        except OSError as error:
-            message = f"cannot list {self._directory}: {error.strerror}"
-            raise SourceError("source_unreachable", message) from None
+    def _queue_files(self, files: list[FileVersion], removed: list[FileVersion]) -> None:
+        for file in removed:
+            self._forget_file(file)
+        self._scan_count += 1
+        newest_time = max((file.modification_time for file in files), default=0)
+        for file in files:
+            source_time = self._index.source_times[file]
+            if source_time < self._stored_time:
+                self._uninspected.append(file)
+                heapq.heappush(self._queue, (_Priority.REPETITION, 0, -source_time, file))
+            elif not self._load_site_table(file):
+                is_live = file.modification_time >= newest_time - LIVE_SPAN_NS
+                order = (_Priority.LIVE, -self._scan_count) if is_live else (_Priority.BACKLOG, 0)
+                heapq.heappush(self._queue, (*order, source_time, file))
+        if files:
+            self._stored_time = 0
+
+    def _queue_retries(self) -> None:
+        """Queue the files whose wait is over, and those whose failure is to be checked again."""
+        if self._uninspected and any(x.needs_table() for x in self._waits.values()):
+            while self._uninspected:
+                self._load_site_table(self._uninspected.pop())
+        for file, wait in list(self._waits.items()):
+            if self._reader.has_wait_ended(wait):
+                del self._waits[file]
+                heapq.heappush(self._queue, (_Priority.BACKLOG, 0, file.modification_time, file))
+        if self._queue:
+            return
         now = time.monotonic()
-        self._first_seen = {file: self._first_seen.get(file, now) for file in files}
-        self._finished.intersection_update(files)
-        self._inspected.intersection_update(files)
-        self._failures = {x: self._failures[x] for x in self._failures if x in self._first_seen}
-        return sorted(files)
+        for failures in self._failures.values():
+            for file, (retry_time, _) in failures.items():
+                if retry_time > now:
+                    break
+                heapq.heappush(
+                    self._queue, (_Priority.REPETITION, 0, -file.modification_time, file)
+                )
 
-    def _select_pending(self, files: list[_File]) -> tuple[deque[tuple[_File, int]], bool]:
-        """Return the files to read with their source times, and whether others are too new."""
-        now, pending, is_settling = time.monotonic(), [], False
-        for modification_time, group in groupby(files, lambda file: file.modification_time):
-            for index, file in enumerate(group):  # the name orders files of the same age
-                if file in self._finished or self._failures.get(file, (0,))[0] > now:
-                    continue
-                if now - self._first_seen[file] < MIN_UNCHANGED_S:
-                    is_settling = True
-                elif not self._is_site_table(file):
-                    pending.append((file, max(modification_time, 0) + index))
-        return deque(sorted(pending, key=lambda item: item[1] < self._stored_time)), is_settling
-
-    def _is_site_table(self, file: _File) -> bool:
-        """Load a DATEX II site table before the files that need it, whatever their age."""
-        if file in self._inspected or self._reader.has_mapping or self._reader.settings.table_url:
+    def _load_site_table(self, file: FileVersion) -> bool:
+        """Load a DATEX II site table before other files. Return whether `file` has nothing else."""
+        reader, source_time = self._reader, self._index.source_times.get(file)
+        if source_time is None or reader.has_mapping or reader.settings.table_url:
             return False
-        self._inspected.add(file)
         with suppress(OSError, SourceError), (self._directory / file.name).open("rb") as stream:
-            document, _ = self._reader.open_document(stream, file.name)
-            if self._reader.load_site_table(document, file.name):
-                self._finished.add(file)
-                self._failures.clear()
-        return file in self._finished
+            if reader.may_have_site_table(stream):
+                document, _ = reader.open_document(stream, file.name)
+                table, is_only_table = reader.read_site_table(document, file.name)
+                reader.sites.merge_table(table, source_time)
+                return is_only_table
+        return False
 
-    def _read_file(self, file: _File, source_time: int) -> Poll:
-        poll, name = Poll(source_time=source_time, has_backlog=True), file.name
-        name = name.encode(errors="replace").decode()
-        self._failures.pop(file, None)
+    def _read_file(self, file: FileVersion) -> Poll:
+        source_time, name = self._index.source_times[file], format_file_name(file.name)
+        poll = Poll(source_time=source_time, records_repetitions=True, has_backlog=True)
+        self._forget_file(file)
         try:
             with (self._directory / file.name).open("rb") as stream:
                 document, _ = self._reader.open_document(stream, name)
-                poll.results = self._reader.parse_documents([document], name)
-            if _identify_file(file.name, (self._directory / file.name).stat()) != file:
-                poll.results = []  # the next scan finds the new version
-        except FileNotFoundError:
-            pass  # it was removed after the scan
-        except OSError as error:
-            failure = SourceError("source_unreachable", f"cannot read {name}: {error.strerror}")
-            self._failures[file] = time.monotonic() + RETRY_PERIOD_S, failure
+                results = self._reader.parse_documents([document], name, source_time)
+            # Otherwise a later scan finds the new version.
+            if identify_file(file.name, (self._directory / file.name).stat()) == file:
+                poll.results = results
+        except OSError as error:  # if the file was removed, the next scan ends this failure
+            self._record_failure(
+                file, build_read_error(name, error), isinstance(error, FileNotFoundError)
+            )
         except SourceError as error:
-            self._failures[file] = time.monotonic() + RETRY_PERIOD_S, error
-        if file not in self._failures:
-            self._finished.add(file)
-        self._table.observe_poll(poll)
+            self._record_failure(file, error)
+        if wait := self._reader.find_wait(poll.results):
+            self._waits[file] = wait
         poll.errors = self._list_errors()
         return poll
 
+    def _record_failure(
+        self, file: FileVersion, error: SourceError, is_absent: bool = False
+    ) -> None:
+        failures = self._failures["" if is_absent else error.code]
+        delay_s = max(RETRY_PERIOD_S, len(failures) / MAX_RETRIES_PER_S)
+        failures[file] = time.monotonic() + delay_s, error
+
+    def _forget_file(self, file: FileVersion) -> None:
+        self._waits.pop(file, None)
+        for failures in self._failures.values():
+            failures.pop(file, None)
+
     def _list_errors(self) -> list[SourceError]:
-        return [error for _, error in self._failures.values()]
-
-
-def pull_directory(task: SourceTask, find_position: FindPosition) -> Polls:
-    return _DirectoryPuller(task, find_position().source_time).iterate_polls()
-
-
-def _identify_file(name: str, status: os.stat_result) -> _File:
-    return _File(status.st_mtime_ns, name, status.st_size, status.st_ctime_ns)
+        """Of each kind, only the newest is listed."""
+        errors = [*self._table.errors, *filter(None, [self._index.error])]
+        for code, failures in self._failures.items():
+            if code and failures:
+                errors.append(next(reversed(failures.values()))[1])
+        if self._waits:
+            file, wait = next(reversed(self._waits.items()))
+            message = (
+                f"rows of {len(self._waits):,} files wait, such as those of "
+                f"{format_file_name(file.name)} for {wait.describe_cause()}"
+            )
+            errors.append(SourceError("source_waiting", message))
+        if time.monotonic() - self._caught_up_time > BEHIND_AFTER_S:
+            errors.append(SourceError("source_behind", "new files are yet to be read"))
+        return errors

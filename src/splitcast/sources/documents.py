@@ -1,25 +1,34 @@
 """Decompresses and parses the documents that a source has fetched."""
 
 import gzip
+import math
 import time
 import zlib
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
-from typing import IO, TYPE_CHECKING, NamedTuple, cast
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from dataclasses import replace
+from typing import IO, NamedTuple, cast
 
 from splitcast.errors import InputError, StorageError
+from splitcast.ingest.formats.datex_site_table import SiteTable
 from splitcast.ingest.formats.mapped_format import create_record_reader
-from splitcast.ingest.parser import WORKBOOK_SIGNATURES, ReadingsParser, create_site_parser
+from splitcast.ingest.parser import (
+    HEAD_SIZE,
+    SITE_TABLE_PATTERN,
+    WORKBOOK_SIGNATURES,
+    ReadingsParser,
+    create_site_parser,
+)
 from splitcast.ingest.request import GZIP_SIGNATURE
 from splitcast.ingest.samples.report import ParsedReadings
 from splitcast.ingest.samples.source import find_options
+from splitcast.ingest.samples.timestamps import format_timestamp
 from splitcast.sources.messages import SourceTask
 from splitcast.sources.polls import SourceError
-
-if TYPE_CHECKING:
-    from splitcast.ingest.formats.datex_site_table import SiteTable
+from splitcast.sources.site_tables import KnownSites
 
 MAX_CELL_COUNT = 100_000_000
+MAX_BACKLOG_CELL_COUNT = 10 * MAX_CELL_COUNT
 MAX_GZIP_LAYER_COUNT = 2  # a .gz file that is sent with Content-Encoding: gzip
 READ_SIZE = 1 << 20
 
@@ -27,24 +36,68 @@ READ_SIZE = 1 << 20
 class PageSummary(NamedTuple):
     record_count: int
     next_page: str
+    names: frozenset[str]  # this and the next are fields of RecordReader
+    has_record_list: bool | None
+    is_empty: bool  # it has no records, and not merely none that pass a filter
+
+
+class Wait(NamedTuple):
+    """Why some rows of an input are not stored yet, although they may become valid."""
+
+    valid_time: float  # the Unix time of the first row in the future, or inf
+    table_change_count: int | None  # of the site table that some records do not fit
+
+    def has_future_rows(self) -> bool:
+        return self.valid_time < math.inf
+
+    def needs_table(self) -> bool:
+        return self.table_change_count is not None
+
+    def describe_cause(self) -> str:
+        if self.needs_table():
+            return "a DATEX II site table that describes them"
+        return f"the clock to reach {format_timestamp(self.valid_time)}"
 
 
 class DocumentReader:
-    """Parses documents by the rules of posts, and keeps their DATEX II site table."""
+    """Parses documents by the rules of posts, and keeps their DATEX II site table.
 
-    def __init__(self, task: SourceTask) -> None:
+    Only one thread may parse measured data. `documents` are those that the source has saved.
+    """
+
+    def __init__(self, task: SourceTask, documents: dict[str, bytes]) -> None:
         assert task.source.pull
-        self._task, self.settings = task, task.source.pull
+        self.task, self.settings = task, task.source.pull
         self.max_size = self.settings.max_megabytes * 1_000_000
-        self._site_table: SiteTable = {}
-
-    @property
-    def has_site_table(self) -> bool:
-        return bool(self._site_table)
+        self.sites = KnownSites(documents)
+        self.needs_table = False  # set by a record that does not fit the table
+        self.page_names: set[str] = set()  # the names of the pages that were no error pages
 
     @property
     def has_mapping(self) -> bool:
-        return self._task.source.mapping is not None
+        return self.task.source.mapping is not None
+
+    @property
+    def has_multi_record_readings(self) -> bool:
+        """Whether the lanes or the quantities of one reading may be on several pages."""
+        if (mapping := self.task.source.mapping) is None:
+            return bool(self.task.source.lane_column)
+        return bool(mapping.lane) or any(item.where for item in mapping.get_quantities().values())
+
+    def find_wait(self, results: list[ParsedReadings]) -> Wait | None:
+        """Return None if the input is finished: each row is accepted, or can never become valid.
+
+        A row of an unknown detector is finished, since the source restarts with a new detector.
+        """
+        valid_time = min((item.findings.first_future_time for item in results), default=math.inf)
+        if any(item.findings.unmatched_records for item in results):
+            self.needs_table = True
+            return Wait(valid_time, self.sites.change_count)
+        return Wait(valid_time, None) if valid_time < math.inf else None
+
+    def has_wait_ended(self, wait: Wait) -> bool:
+        has_new_table = wait.table_change_count not in (None, self.sites.change_count)
+        return has_new_table or time.time() >= wait.valid_time
 
     def check_size(self, size: int, name: str) -> None:
         if size > self.max_size:
@@ -70,27 +123,52 @@ class DocumentReader:
         stream.seek(0)
         return stream, size
 
-    def load_site_table(self, stream: IO[bytes], name: str) -> bool:
-        """Keep a site table in `stream`. Return whether the document has nothing else."""
+    def may_have_site_table(self, stream: IO[bytes]) -> bool:
+        """It reads only the beginning of `stream`, which may be gzipped."""
+        with suppress(EOFError, gzip.BadGzipFile, zlib.error):
+            for _ in range(MAX_GZIP_LAYER_COUNT):
+                if _peek_signature(stream)[:2] == GZIP_SIGNATURE:
+                    stream = cast(IO[bytes], gzip.GzipFile(fileobj=stream, mode="rb"))
+            return bool(SITE_TABLE_PATTERN.search(stream.read(HEAD_SIZE)))
+        return False
+
+    def read_site_table(self, stream: IO[bytes], name: str) -> tuple[SiteTable, bool]:
+        """Return the site table in `stream`, if any, and whether the document has nothing else."""
         parser = self._create_parser(stream)
         with _name_errors(name):
-            return parser.load_site_table(stream, name)
+            is_only_table = parser.load_site_table(stream, name)
+        return parser.site_table, is_only_table
 
-    def parse_documents(self, pages: Sequence[IO[bytes]], name: str) -> list[ParsedReadings]:
-        """With a mapping, `pages` are one input."""
-        if len(pages) > 1 and self._task.source.lane_column and not self.has_mapping:
-            message = f"{name} has several pages, whose lanes need a mapping, not --lane-column"
-            raise SourceError("source_malformed", message)
-        results = []
-        with _name_errors(name):
-            if self._task.source.mapping:
+    def parse_documents(
+        self, pages: Sequence[IO[bytes]], name: str, source_time: int | None = None
+    ) -> list[ParsedReadings]:
+        """With a mapping, `pages` are one input. `source_time` is that of a site table in them."""
+        if self.has_mapping:
+            with _name_errors(name):
                 return [self._create_parser(pages[0]).parse_pages(pages, name)]
-            for stream in pages:
+        if len(pages) > 1 and self.task.source.lane_column:
+            raise _build_lane_column_error(name)
+        results = []
+        for stream in pages:
+            table, is_only_table = (
+                ({}, False) if self.settings.table_url else self.read_site_table(stream, name)
+            )
+            if table:
+                self.sites.merge_table(table, source_time)
+            if not is_only_table:
                 parser = self._create_parser(stream)
-                if self.settings.table_url or not parser.load_site_table(stream, name):
+                parser.site_table = self.sites.table | table if table else self.sites.table
+                with _name_errors(name):
                     results.append(parser.parse_stream(stream, name))
                     parser.sum_remaining_parts()
         return results
+
+    def parse_backlog(self, pages: Iterable[IO[bytes]], name: str) -> list[ParsedReadings]:
+        """Parse any number of pages as one input. Each is needed only until the next."""
+        if not self.has_mapping:
+            raise _build_lane_column_error(name)
+        with _name_errors(name):
+            return [self._create_limited_parser(MAX_BACKLOG_CELL_COUNT).parse_pages(pages, name)]
 
     def summarize_page(self, stream: IO[bytes], name: str) -> PageSummary:
         parser = self._create_parser(stream)
@@ -100,15 +178,26 @@ class DocumentReader:
             for _ in reader.iterate_records(stream):
                 pass
         stream.seek(0)
-        return PageSummary(reader.outer_record_count, reader.next_page)
+        count = reader.outer_record_count
+        is_empty = not (count or reader.has_filter)
+        return PageSummary(count, reader.next_page, reader.names, reader.has_record_list, is_empty)
 
     def _create_parser(self, stream: IO[bytes]) -> ReadingsParser:
         """A workbook cannot be posted, so it is read like a file."""
-        max_cell_count = None if _peek_signature(stream) in WORKBOOK_SIGNATURES else MAX_CELL_COUNT
-        source, configuration = self._task.source, self._task.configuration
+        is_workbook = _peek_signature(stream) in WORKBOOK_SIGNATURES
+        return self._create_limited_parser(None if is_workbook else MAX_CELL_COUNT)
+
+    def _create_limited_parser(self, max_cell_count: int | None) -> ReadingsParser:
+        source, configuration = self.task.source, self.task.configuration
         parser = create_site_parser(source, configuration, time.time(), max_cell_count)
-        parser.has_store, parser.site_table = True, self._site_table
+        parser.context = replace(parser.context, keeps_unmatched_records=True)
+        parser.has_store = True
         return parser
+
+
+def _build_lane_column_error(name: str) -> SourceError:
+    message = f"{name} has several pages, whose lanes need a mapping, not --lane-column"
+    return SourceError("source_malformed", message)
 
 
 @contextmanager

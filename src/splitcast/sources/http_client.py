@@ -14,7 +14,9 @@ import httpx
 
 from splitcast.sources.credentials import Credentials
 from splitcast.sources.documents import DocumentReader
+from splitcast.sources.link_header import find_next_link
 from splitcast.sources.polls import SourceError
+from splitcast.system.proxies import find_proxy_url
 
 MAX_REDIRECT_COUNT = 10
 MAX_MEMORY_BYTES = 1 << 18  # of a page; a larger one is buffered in TMPDIR
@@ -22,6 +24,22 @@ MAX_RETRY_AFTER_S = 86_400
 PUBLIC_HEADERS = {"Accept-Encoding": "gzip", "User-Agent": "splitcast"}
 VALIDATOR_HEADERS = {"ETag": "If-None-Match", "Last-Modified": "If-Modified-Since"}
 BODY_PRESERVING_STATUSES = (307, 308)
+COMPLETE_STATUSES = (200, 203)  # a proxy may send the second
+DEFAULT_PORTS = {"http": 80, "https": 443}
+
+
+class Request(NamedTuple):
+    url: httpx.URL
+    headers: Mapping[str, str]  # only for the client's home origin
+    body: bytes | None  # of a POST
+    name: str  # of the document, for errors
+
+
+class Validators(NamedTuple):
+    """The headers of a conditional request. They apply only to the resource at `url`."""
+
+    url: httpx.URL
+    headers: dict[str, str]
 
 
 class Download(NamedTuple):
@@ -29,60 +47,61 @@ class Download(NamedTuple):
     size: int
     response: httpx.Response
 
-    def get_validators(self) -> dict[str, str]:
-        """Return the headers of a conditional request for the same document."""
+    def get_validators(self) -> Validators | None:
         headers = self.response.headers
         # Last-Modified cannot show a second change within the second of the reply.
         is_recent = headers.get("Last-Modified") == headers.get("Date")
-        return {
+        conditions = {
             condition: headers[name]
             for name, condition in VALIDATOR_HEADERS.items()
             if name in headers and headers[name].isascii() and (name == "ETag" or not is_recent)
         }
+        return Validators(self.response.url, conditions) if conditions else None
+
+    def find_next_link(self) -> str:
+        return find_next_link(self.response.headers.get("Link", ""))
 
 
 class HttpClient:
-    """The requests of one poll. Only those to the origin of `home_url` have `headers`.
+    """The requests of one poll. Only those to the origin of `home_url` have credentials.
 
-    An origin is a scheme, a host and a port. The downloads stay open until `files` is closed.
+    An origin is a scheme, a host and a port.
     """
 
     def __init__(
-        self,
-        home_url: httpx.URL,
-        headers: Mapping[str, str],
-        credentials: Credentials,
-        reader: DocumentReader,
-        files: ExitStack,
+        self, home_url: httpx.URL, credentials: Credentials, reader: DocumentReader
     ) -> None:
         self._home_url, self._credentials, self._reader = home_url, credentials, reader
-        self._files, self._headers = files, httpx.Headers(PUBLIC_HEADERS)
-        self._headers.update(httpx.Headers(headers, encoding="utf-8"))
-        # By whether they have the credentials, and by scheme
-        self._clients: dict[tuple[bool, str], httpx.AsyncClient] = {}
+        # By whether they have the credentials, by scheme and by proxy
+        self._clients: dict[tuple[bool, str, str | None], httpx.AsyncClient] = {}
 
     async def aclose(self) -> None:
         for client in self._clients.values():
             await client.aclose()
 
     async def download_document(
-        self, url: httpx.URL, body: bytes | None, validators: Mapping[str, str], name: str
+        self, request: Request, validators: Validators | None, files: ExitStack
     ) -> Download | None:
-        """Return None if the document still matches `validators`. With `body`, it is a POST."""
+        """Return None if the document still matches `validators`. `files` closes the download."""
         for _ in range(MAX_REDIRECT_COUNT):
-            async with self._open_response(url, body, validators, name) as response:
+            conditions = validators.headers if validators and validators.url == request.url else {}
+            async with self._open_response(request, conditions) as response:
                 status = response.status_code
-                if status == HTTPStatus.NO_CONTENT or (
-                    status == HTTPStatus.NOT_MODIFIED and validators
-                ):
+                is_unchanged = status == HTTPStatus.NOT_MODIFIED and conditions
+                if is_unchanged and find_next_link(response.headers.get("Link", "")):
+                    validators = None  # the document has become the first of several pages
+                    continue
+                if is_unchanged or status == HTTPStatus.NO_CONTENT:
                     return None
-                if status == HTTPStatus.OK:
-                    return await self._read_response(response, name)
+                if status in COMPLETE_STATUSES or _is_page_range(response):
+                    return await self._read_response(response, request.name, files)
                 if not response.has_redirect_location:
-                    raise _build_status_error(response, name)
-                body = body if status in BODY_PRESERVING_STATUSES else None
-                url = self.resolve_link(url, response.headers["Location"], body)
-        raise SourceError("source_refused", f"{name} has over {MAX_REDIRECT_COUNT} redirects")
+                    raise _build_status_error(response, request.name)
+                body = request.body if status in BODY_PRESERVING_STATUSES else None
+                url = self.resolve_link(request.url, response.headers["Location"], body)
+                request = request._replace(url=url, body=body)
+        message = f"{request.name} has over {MAX_REDIRECT_COUNT} redirects"
+        raise SourceError("source_refused", message)
 
     def resolve_link(self, base_url: httpx.URL, link: str, body: bytes | None) -> httpx.URL:
         """Return the URL of a redirect or a next page, unless that would disclose a secret."""
@@ -107,26 +126,37 @@ class HttpClient:
         )
 
     def _get_client(self, url: httpx.URL) -> httpx.AsyncClient:
-        is_home = self._is_home(url)
-        if (is_home, url.scheme) not in self._clients:
+        is_home, port = self._is_home(url), url.port or DEFAULT_PORTS.get(url.scheme, 0)
+        key = is_home, url.scheme, (proxy := find_proxy_url(url.scheme, url.host, port))
+        if key not in self._clients:
             if url.scheme == "http":  # loading the system's certificates takes most of a small poll
                 context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-            else:
-                context = self._credentials.create_tls_context(has_certificate=is_home)
-            self._clients[is_home, url.scheme] = httpx.AsyncClient(
-                headers=self._headers if is_home else PUBLIC_HEADERS,
-                verify=context,
-                timeout=None,  # the caller limits the whole poll
-            )
-        return self._clients[is_home, url.scheme]
+            else:  # the certificate of an MQTT source is for its broker
+                has_certificate = is_home and not self._reader.settings.mqtt
+                context = self._credentials.create_tls_context(has_certificate)
+            try:
+                self._clients[key] = httpx.AsyncClient(
+                    headers=PUBLIC_HEADERS,
+                    verify=context,
+                    timeout=None,  # the caller limits the whole poll
+                    proxy=proxy,
+                    trust_env=False,
+                )
+            except (ValueError, ImportError, httpx.InvalidURL):
+                message = f"{url.scheme}_proxy or all_proxy is not the URL of an HTTP proxy"
+                raise SourceError("source_failed", message) from None
+        return self._clients[key]
 
     @asynccontextmanager
     async def _open_response(
-        self, url: httpx.URL, body: bytes | None, headers: Mapping[str, str], name: str
+        self, source_request: Request, conditions: Mapping[str, str]
     ) -> AsyncIterator[httpx.Response]:
         """The text of most of httpx's errors may quote a header or the reply, so it is dropped."""
+        url, home_headers, body, name = source_request
         client, response = self._get_client(url), None
         try:
+            headers = httpx.Headers(home_headers if self._is_home(url) else {}, encoding="utf-8")
+            headers.update(conditions)
             method = "GET" if body is None else "POST"
             request = client.build_request(method, url, content=body, headers=headers)
             async with aclosing(response := await client.send(request, stream=True)):
@@ -142,8 +172,10 @@ class HttpClient:
                 raise SourceError("source_unreachable", message) from None
             raise SourceError("source_truncated", f"{name} ended before its end") from None
 
-    async def _read_response(self, response: httpx.Response, name: str) -> Download:
-        file = self._files.enter_context(tempfile.SpooledTemporaryFile(MAX_MEMORY_BYTES))  # noqa: SIM115
+    async def _read_response(
+        self, response: httpx.Response, name: str, files: ExitStack
+    ) -> Download:
+        file = files.enter_context(tempfile.SpooledTemporaryFile(MAX_MEMORY_BYTES))  # noqa: SIM115
         headers, last_content = response.headers, b""
         if (length := headers.get("Content-Length", "")).isdecimal():
             self._reader.check_size(int(length), name)
@@ -156,6 +188,12 @@ class HttpClient:
         if not (is_framed or last_content.endswith((b"\n", b"\r")) or _is_self_delimiting(file)):
             raise SourceError("source_truncated", f"{name} has no length, and ends within a line")
         return Download(document, size, response)
+
+
+def _is_page_range(response: httpx.Response) -> bool:
+    """Return whether it is the reply to a Range header that counts records, and not bytes."""
+    unit = response.request.headers.get("Range", "bytes").lower()
+    return response.status_code == HTTPStatus.PARTIAL_CONTENT and not unit.startswith("bytes")
 
 
 def _is_self_delimiting(file: IO[bytes]) -> bool:

@@ -6,6 +6,7 @@ from splitcast.ingest.samples.source import Source
 from splitcast.ingest.service import Submission
 from splitcast.schema.problems import Problem
 from splitcast.settings.site_configuration import SiteConfiguration
+from splitcast.storage.readings.pulled import Pull
 
 PROCESS_MODULE = "splitcast.sources.process"  # the worker must not import its libraries
 
@@ -22,14 +23,16 @@ class StoreSubmission(NamedTuple):
     """The reply is True once the readings are durable, and False if storing them failed."""
 
     submission: Submission
-    source_time: int
+    pull: Pull
+    drops_rows: bool = False  # for good after the reply, although a new detector may own them
 
 
-class FindPosition(NamedTuple):
-    """The reply is the source's SourcePosition."""
+class ReadSavedSource(NamedTuple):
+    """The reply is the source's SavedSource."""
 
 
 class ReportProblems(NamedTuple):
-    """Replaces the problems of the source."""
+    """Replaces the problems of the source, and shows that its process is not hung."""
 
     problems: list[Problem]
+    idle_s: float = 0.0  # for which the process may now sleep

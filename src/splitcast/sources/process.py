@@ -5,6 +5,7 @@ It writes no log, since the messages of its libraries may quote a URL or a heade
 
 import logging
 import os
+import secrets
 import signal
 import sys
 import time
@@ -16,9 +17,9 @@ from typing import Any
 
 from setproctitle import setproctitle
 
-from splitcast.sources.messages import FindPosition, ReportProblems, SourceTask, StoreSubmission
+from splitcast.sources.messages import ReadSavedSource, ReportProblems, SourceTask, StoreSubmission
 from splitcast.sources.polls import Poll, ProblemTracker, SourceError
-from splitcast.sources.pulling import iterate_polls, merge_results
+from splitcast.sources.pulling import create_poll_message, create_session_message, iterate_polls
 from splitcast.system.priority import end_with_parent
 
 RETRY_DELAY_S = 1.0
@@ -36,19 +37,22 @@ def run_source_process(worker_pid: int, descriptor: int) -> None:
     connection = Connection(descriptor)
     task: SourceTask = connection.recv()
     setproctitle(f"splitcast source {task.name} {task.configuration.directory}")
-    tracker, reported = ProblemTracker(task.name), None
+    tracker, session = ProblemTracker(task.name), secrets.token_hex(8)
 
     def call_worker(request: object) -> Any:
         connection.send(request)
         return connection.recv()
 
+    def store_submission(message: StoreSubmission) -> None:
+        while not call_worker(message):
+            time.sleep(RETRY_DELAY_S)
+
     try:
-        for poll in iterate_polls(task, lambda: call_worker(FindPosition())):
-            if poll.results and (submission := merge_results(poll)).contents:
-                while not call_worker(StoreSubmission(submission, poll.source_time)):
-                    time.sleep(RETRY_DELAY_S)
-            if (problems := tracker.observe_poll(poll)) != reported:
-                call_worker(ReportProblems(reported := problems))
+        store_submission(create_session_message(task, session))
+        for poll in iterate_polls(task, call_worker(ReadSavedSource())):
+            if request := create_poll_message(task, session, poll):
+                store_submission(request)
+            call_worker(ReportProblems(tracker.observe_poll(poll), poll.idle_s))
     except Exception as error:  # its message may quote a secret, so only its origin is reported
         frame = traceback.extract_tb(error.__traceback__)[-1]
         message = f"{type(error).__name__} at {Path(frame.filename).name}:{frame.lineno}"

@@ -1,27 +1,53 @@
 """What a source's process and a dry run have in common."""
 
 from collections import defaultdict
+from contextlib import closing
 
 from splitcast.ingest.samples.posted_rows import PostedRows
 from splitcast.ingest.service import Submission, create_submission
 from splitcast.schema.readings import ReadingParts
-from splitcast.sources.directory_source import pull_directory
-from splitcast.sources.http_source import pull_url
-from splitcast.sources.messages import SourceTask
-from splitcast.sources.mqtt_source import pull_topic
-from splitcast.sources.polls import FindPosition, Poll, Polls
+from splitcast.sources.directory_source import DirectoryPuller
+from splitcast.sources.documents import DocumentReader
+from splitcast.sources.http_source import UrlPuller
+from splitcast.sources.messages import SourceTask, StoreSubmission
+from splitcast.sources.mqtt_source import MqttPuller
+from splitcast.sources.polls import Poll, Polls
 from splitcast.storage.readings.chunks import merge_blocks
+from splitcast.storage.readings.operations import SourceUpdate
 from splitcast.storage.readings.posts import split_contents
+from splitcast.storage.readings.pulled import Pull
+from splitcast.storage.readings.source_state import SavedSource
+
+NO_READINGS = Submission([], PostedRows(), (), 0, {}, [], [], False)
 
 
-def iterate_polls(task: SourceTask, find_position: FindPosition, is_dry_run: bool = False) -> Polls:
-    """Poll forever. Request the next poll only once the readings of the last one are durable."""
-    assert task.source.pull
-    if task.source.pull.url:
-        return pull_url(task, find_position)
-    if task.source.pull.directory:
-        return pull_directory(task, find_position)
-    return pull_topic(task, is_dry_run)
+def iterate_polls(task: SourceTask, saved: SavedSource, is_dry_run: bool = False) -> Polls:
+    """Poll forever. Request the next poll only once the last one is durable."""
+    reader = DocumentReader(task, saved.documents)
+    settings = reader.settings
+    create = UrlPuller if settings.url else DirectoryPuller if settings.directory else MqttPuller
+    puller = create(reader, saved._replace(documents={}) if is_dry_run else saved, is_dry_run)
+    del saved  # the puller keeps what it needs of the documents
+    with closing(puller.iterate_polls()) as polls:
+        for poll in polls:
+            poll.documents |= reader.sites.collect_unsaved_documents()
+            yield poll
+
+
+def create_session_message(task: SourceTask, session: str) -> StoreSubmission:
+    """Once it is stored, no earlier process of the source can write, on any replica."""
+    update = SourceUpdate(session, begins_session=True)
+    return StoreSubmission(NO_READINGS, Pull(task.name, 0, update=update))
+
+
+def create_poll_message(task: SourceTask, session: str, poll: Poll) -> StoreSubmission | None:
+    """Return None if the worker needs nothing of `poll`."""
+    update = SourceUpdate(session, False, poll.documents, tuple(poll.deleted_names), poll.progress)
+    if not (poll.results or update.has_changes()):
+        return None
+    pull = Pull(task.name, poll.source_time, {}, update, poll.records_repetitions)
+    drops_rows = poll.is_acknowledged and any(item.rejection_counts for item in poll.results)
+    return StoreSubmission(merge_results(poll) if poll.results else NO_READINGS, pull, drops_rows)
 
 
 def merge_results(poll: Poll) -> Submission:

@@ -20,6 +20,7 @@ from splitcast.schema.status import SiteStatus
 from splitcast.settings.replica_settings import read_replica_settings
 from splitcast.settings.site_configuration import SETTINGS_FILE, SiteConfiguration, read_settings
 from splitcast.sources.messages import StoreSubmission
+from splitcast.storage.readings.operations import OperationResult
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.storage.readings.store_format import convert_format
 from splitcast.storage.steps.checkpoints import CheckpointStore
@@ -72,6 +73,7 @@ class Worker(WorkerInterface):
                 self._backend.reading_service,
                 lambda: self._backend.post_configuration,
                 lambda: self._backend.role is None or self._backend.role.is_elected,
+                self._reload_post_configuration,
                 self._store_pull,
                 lambda: self._publisher.expire_status(),
             )
@@ -125,18 +127,16 @@ class Worker(WorkerInterface):
         number = self._channel.call_method(ServerInterface.reload_files)
         self._backend.fetch_post_configuration(number)
 
-    def _store_pull(self, source: str, message: StoreSubmission) -> None:
+    def _store_pull(self, message: StoreSubmission) -> OperationResult:
         backend = self._backend
         if backend.role is None:
             self._fence.wait_for_neighbors()
-        aliases = backend.post_configuration.detector_aliases
         with backend.switch_interval.shorten_for_job():
-            backend.reading_service.store_pull(
-                message.submission, source, message.source_time, aliases
-            )
+            result = backend.reading_service.store_pull(message.submission, message.pull)
         # No reply follows, which would carry the observer's attached notifications.
         latest_reading = backend.get_history().latest_timestamp
         self._channel.send_notification(ServerInterface.report_latest_reading, latest_reading)
+        return result
 
     def _build_status(self) -> SiteStatus:
         status = self._runtime.get_status()

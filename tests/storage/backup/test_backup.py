@@ -39,6 +39,7 @@ from splitcast.storage.readings.loss_report import (
     save_loss,
 )
 from splitcast.storage.readings.posts import plan_pull
+from splitcast.storage.readings.pulled import Pull
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.storage.steps.checkpoints import CheckpointStore
 from splitcast.system.files import replace_file
@@ -693,7 +694,7 @@ def test_source_reverts_no_correction_in_a_salvaged_chunk(site, tmp_path, monkey
     def pull_flows(minutes, flow):
         with closing(ReadingStore(site / "state", 60)) as store:
             contents = [ReadingParts(0, create_block(minutes, flow=flow))]
-            run_operations(store.apply_operation, plan_pull(contents, "feed", 1))
+            run_operations(store.apply_operation, plan_pull(contents, Pull("feed", 1)))
 
     monkeypatch.setattr(appendices, "MIN_CHUNK_BYTES", 0)
     path = create_backup(site, tmp_path)[0]

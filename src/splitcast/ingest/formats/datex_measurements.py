@@ -33,27 +33,39 @@ TIME_POSITIONS = {"middleTime": 0.5, "endTime": 1}  # DATEX II 3: the share of t
 MAX_SKIPPED_NAME_COUNT = 100
 
 
+class TableMismatchError(ValueError):
+    """A record is unusable, but another site table may describe it."""
+
+
 def parse_site_measurements(
     element: Element, site_table: SiteTable, sample_set: SampleSet, error_codes: set[float]
 ) -> Record:
     """Combine the lanes of a <siteMeasurements>. Raise ValueError if the record is unusable."""
     reference = next((item.attrib for item in element.iter("measurementSiteReference")), {})
     detector_id = reference.get("id", "")
-    name, site = f"measurement site {quote_text(detector_id)}", site_table.get(detector_id)
+    name = f"measurement site {quote_text(detector_id)}"
+    site = site_table.get((detector_id, reference.get("version", ""))) or site_table.get(
+        detector_id
+    )
+    if not site_table:
+        raise TableMismatchError(f"{name} needs its site table, such as from --table-url")
     if site is None or not site.flow_periods:
-        raise ValueError(
+        is_described = site and reference.get("version", site.version) == site.version
+        raise (ValueError if is_described or not detector_id else TableMismatchError)(
             f"the site table has no flow of anyVehicle, or of length classes that cover every "
             f"vehicle, for {name}"
         )
     # Another record version may give the indexes another meaning. The table's version may differ.
     if site.version and (version := reference.get("version", site.version)) != site.version:
-        raise ValueError(
+        raise TableMismatchError(
             f"{name} has version {quote_text(version)}, but the site table describes version "
             f"{quote_text(site.version)}"
         )
     measured = _MeasuredValues(element, site, sample_set, name)
     if not measured.values["flow"].keys() <= site.flow_indexes:
-        raise ValueError(f"{name} has a flow at an index that is no trafficFlow in the site table")
+        raise TableMismatchError(
+            f"{name} has a flow at an index that is no trafficFlow in the site table"
+        )
     timestamp, period_s = measured.select_flow_span()
     rates = [measured.values["flow"].get(index, math.nan) for index in site.flow_periods]
     if error_codes.intersection(rates):

@@ -35,7 +35,8 @@ class MeasurementSite(NamedTuple):
     methods: dict[str, str]  # of the indexes whose computationMethod is not PERIOD_AVERAGE
 
 
-SiteTable = dict[str, MeasurementSite | None]  # None for another operator's measurement site
+SiteKey = str | tuple[str, str]  # an id stands for its newest version; a pair adds the version
+SiteTable = dict[SiteKey, MeasurementSite | None]  # None for another operator's measurement site
 _Lanes = frozenset[str]  # those that an index covers; empty if the table does not name them
 
 
@@ -56,7 +57,9 @@ def read_site_table(stream: IO[bytes], context: ReadContext) -> tuple[SiteTable,
             if get_name(record) == "siteMeasurements":
                 has_measurements = True
             elif context.detectors.accepts_id(site_id := record.get("id", "")):
-                table[site_id] = _parse_site(convert_record(record, context))
+                table[site_id] = site = _parse_site(convert_record(record, context))
+                if site.version:
+                    table[site_id, site.version] = site
             else:
                 table[site_id] = None
         return table, has_measurements

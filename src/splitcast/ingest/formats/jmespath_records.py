@@ -7,6 +7,7 @@ JSON Lines is a document, and so is a row of CSV, whose keys are the labels of i
 import csv
 import io
 import json
+import re
 from collections.abc import Iterator
 from itertools import chain, islice, zip_longest
 from typing import IO, Any
@@ -26,8 +27,9 @@ from splitcast.ingest.formats.json_format import check_json_size
 from splitcast.ingest.samples.mapping import FeedMapping, list_texts
 from splitcast.ingest.samples.sample_set import ReadContext
 from splitcast.ingest.samples.source import format_option
-from splitcast.region.table import DELIMITERS
+from splitcast.region.table import DELIMITERS, QUOTED_TEXT
 
+QUOTED_CELL_PATTERN = re.compile(f'(?<![^{DELIMITERS}\r\n])"{QUOTED_TEXT}"?')
 MAX_LINE_LENGTH = 1 << 24
 _ANY: Any = {"types": []}
 _TEXT: Any = {"types": ["string"]}
@@ -66,6 +68,8 @@ class JmespathReader:
         self._interpreter = visitor.TreeInterpreter(options)
         texts = list_texts(mapping.records)
         self._record_paths = [self._compile_path("records", text) for text in texts]
+        self.names, self.has_filter = frozenset[str](), "?" in texts[0]
+        self.has_record_list: bool | None = None
         if mapping.period_index and "_index" in mapping.period_index:
             text = texts[max(len(texts) - 1 - mapping.period_index.count("_parent"), 0)]
             if _has_projection(jmespath.compile(text).parsed):
@@ -91,11 +95,14 @@ class JmespathReader:
 
     def iterate_records(self, stream: IO[bytes]) -> Iterator[dict[str, Any] | None]:
         self.outer_record_count, self.next_page = 0, ""
+        self.names, self.has_record_list = frozenset(), False
         for document in self._iterate_documents(stream):
             if document is None:
                 yield None
                 continue
             self.next_page = format_value(self._next_page(document))
+            if not self.names:
+                self.names = frozenset(document if isinstance(document, dict) else ["a value"])
             yield from self._select_records(document, document, 0)
 
     def _compile_path(self, key: str, text: str) -> Expression:
@@ -118,7 +125,9 @@ class JmespathReader:
     def _select_records(self, parent: Any, root: Any, level: int) -> Iterator[dict[str, Any]]:
         selected = self._record_paths[level](parent)
         values = selected if isinstance(selected, list) else [selected] * (selected is not None)
-        self.outer_record_count += 0 if level else len(values)
+        if not level:
+            self.outer_record_count += len(values)
+            self.has_record_list = self.has_record_list or selected is not None
         for index, value in enumerate(values):
             record = dict(value) if isinstance(value, dict) else {"_value": value}
             record.update(_parent=parent, _root=root, _index=index)
@@ -179,7 +188,8 @@ def _parse_line(line: str) -> Any:
 def _iterate_rows(lines: Iterator[str], header_row_count: int) -> Iterator[dict[str, Any] | None]:
     """`_row` has the cells by position, and `_cells` has each with the labels above it."""
     head = list(islice(filter(str.strip, lines), header_row_count + 1))
-    reader = csv.reader(chain(head, lines), delimiter=max(DELIMITERS, key="".join(head).count))
+    unquoted_head = QUOTED_CELL_PATTERN.sub("", "".join(head))
+    reader = csv.reader(chain(head, lines), delimiter=max(DELIMITERS, key=unquoted_head.count))
     rows = (cells for row in reader if any(cells := [cell.strip() for cell in row]))
     headers = list(map(list, zip_longest(*islice(rows, header_row_count), fillvalue="")))
     for row in rows:

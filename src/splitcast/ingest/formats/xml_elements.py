@@ -36,13 +36,18 @@ def iterate_records(
     stream: IO[bytes], names: set[str], context: ReadContext
 ) -> Iterator[StreamElement]:
     """Yield the complete elements with one of the local `names`, and then free them."""
-    document = XmlStream(stream, context.source, context.max_cell_count)
+    encoding = context.description.encoding
+    document = XmlStream(stream, context.source, context.max_cell_count, encoding=encoding)
     return chain.from_iterable(document.iterate_blocks(names, BLOCK_SIZE, False))
+
+
+def encode_record(record: StreamElement) -> bytes:
+    return bytes(etree.tostring(record, encoding="UTF-8", with_tail=False))
 
 
 def convert_record(record: StreamElement, context: ReadContext) -> Element:
     """Return a copy without namespaces, in the standard library's tree, whose search is faster."""
-    content = etree.tostring(record, encoding="UTF-8", with_tail=False)
+    content = encode_record(record)
     if content.count(b"<") - content.count(b"</") > MAX_RECORD_ELEMENT_COUNT:
         raise InputError(
             f"{context.source} has a record of over {MAX_RECORD_ELEMENT_COUNT:,} XML elements"

@@ -8,12 +8,13 @@ from typing import IO
 import numpy as np
 
 from splitcast.errors import InputError
-from splitcast.ingest.formats.datex_measurements import parse_site_measurements
+from splitcast.ingest.formats.datex_measurements import TableMismatchError, parse_site_measurements
 from splitcast.ingest.formats.datex_site_table import SiteTable
 from splitcast.ingest.formats.xml_elements import (
     Record,
     check_period,
     convert_record,
+    encode_record,
     iterate_records,
     join_text,
     parse_float,
@@ -72,7 +73,7 @@ def _iterate_records(
             elif name == "interval":
                 start = start or _parse_start(source, context.description.start, parser)
                 yield _parse_sumo_interval(element, start, error_codes)
-            elif table:
+            elif table or context.keeps_unmatched_records:
                 yield _parse_own_site(element, table, sample_set, error_codes)
             else:
                 raise InputError(
@@ -81,6 +82,8 @@ def _iterate_records(
                     "--table-url, or use a mapping"
                 )
         except (ValueError, OverflowError) as error:
+            if context.keeps_unmatched_records and isinstance(error, TableMismatchError):
+                sample_set.findings.unmatched_records.append(encode_record(element))
             yield Record(error=str(error))
 
 

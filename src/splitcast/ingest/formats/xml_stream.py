@@ -44,13 +44,16 @@ class XmlStream:
         source: str,
         max_cell_count: int | None,
         transform: Callable[[bytes], bytes] = bytes,
+        encoding: str | None = None,
     ) -> None:
         """`transform` is applied to the text, in pieces that split no tag."""
         self._transform = transform
         self.root: Element = None
         self._stream, self._source, self._max_cell_count = stream, source, max_cell_count
         self._element_count = self._kept_count = 0
-        self._is_utf16 = stream.read(2) in (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)
+        is_utf16 = stream.read(2) in (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)
+        # If it is set, it takes precedence over the document's declaration.
+        self._encoding = "utf-16" if is_utf16 else encoding
 
     def iterate_blocks(
         self, names: Collection[str], block_size: int, keeps_other_elements: bool
@@ -105,8 +108,8 @@ class XmlStream:
         """Yield the document from its start."""
         self._stream.seek(0)
         chunks: Iterator[bytes] = iter(partial(self._stream.read, READ_SIZE), b"")
-        if self._is_utf16:
-            chunks = map(str.encode, codecs.iterdecode(chunks, "utf-16"))
+        if self._encoding:
+            chunks = map(str.encode, codecs.iterdecode(chunks, self._encoding))
         rest = b""  # from the last "<", since the next chunk may continue that tag
         for chunk in chunks:
             content, bracket, tail = (rest + chunk).rpartition(b"<")
@@ -117,7 +120,7 @@ class XmlStream:
         yield self._transform(rest)
 
     def _create_parser(self, **options: str) -> Any:
-        encoding = "UTF-8" if self._is_utf16 else None
+        encoding = "UTF-8" if self._encoding else None
         return etree.XMLPullParser(["start"], encoding=encoding, **PARSER_OPTIONS, **options)
 
     def _feed_block(self, parser: Any, contents: Iterator[bytes], block_size: int) -> bool:

@@ -13,7 +13,7 @@ from splitcast.ingest.formats.expressions import (
     match_pattern,
     replace_pattern,
 )
-from splitcast.ingest.formats.xml_stream import Element, XmlStream, remove_namespaces
+from splitcast.ingest.formats.xml_stream import Element, XmlStream, get_name, remove_namespaces
 from splitcast.ingest.samples.mapping import FeedMapping, list_texts
 from splitcast.ingest.samples.sample_set import ReadContext
 
@@ -32,6 +32,8 @@ class XPathReader:
         self._context = context
         self._document_values: dict[str, object] = {}  # of absolute paths, within one block
         first, *others = self._record_texts = list_texts(mapping.records)
+        self.names, self.has_filter = frozenset[str](), "[" in first
+        self.has_record_list: bool | None = None
         match = STREAMED_PATH_PATTERN.fullmatch(first)
         self._streamed_names = [match[1]] if match else []
         first = f"descendant-or-self::{first[2:]}" if match else first
@@ -56,8 +58,9 @@ class XPathReader:
         return evaluate_once if ABSOLUTE_PATH_PATTERN.fullmatch(text) else evaluate_path
 
     def iterate_records(self, stream: IO[bytes]) -> Iterator[Element]:
+        context, encoding = self._context, self._context.description.encoding
         document = XmlStream(
-            stream, self._context.source, self._context.max_cell_count, remove_namespaces
+            stream, context.source, context.max_cell_count, remove_namespaces, encoding
         )
         self.outer_record_count = 0
         for elements in document.iterate_blocks(self._streamed_names, BLOCK_SIZE, True):
@@ -68,6 +71,7 @@ class XPathReader:
         if not self._streamed_names:
             yield from self._select_records(document.root, 0)
         self.next_page = format_value(self._next_page(document.root))
+        self.names = frozenset(map(get_name, [document.root, *document.root.iterchildren("*")]))
 
     def _select_records(self, element: Element, level: int) -> Iterator[Element]:
         try:

@@ -18,6 +18,10 @@ class PostedRows:
     unstated: list[NDArray[np.int64]] = field(default_factory=list)
     stated_detectors: list[NDArray[np.int32]] = field(default_factory=list)
 
+    def has_unaligned_rows(self, interval_s: int) -> bool:
+        """Such rows are rejected, but may show that the accepted ones have a shorter period."""
+        return any((rows[1] % interval_s).any() for rows in self.unstated)
+
     def add_unstated(self, samples: Samples, interval_s: int, is_end_time: bool) -> None:
         """Record the `samples` without a period_s, before they are aligned."""
         samples = samples[samples["period_s"] == 0]

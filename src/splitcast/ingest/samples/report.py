@@ -63,6 +63,11 @@ class ParsedReadings:
         )
         return list(dict.fromkeys(options))
 
+    def list_periods(self) -> set[int]:
+        """Return the period_s of each of `load_contents`. Whole intervals have 0."""
+        periods = {item.period_s for item in self.parts} | self.summed_parts.keys()
+        return periods | {0} if len(self.blocks) else periods
+
     def load_contents(self) -> Iterator[ReadingBlock | ReadingParts]:
         """Yield all that is to be stored."""
         yield from self.blocks.load_blocks()

@@ -27,6 +27,7 @@ from splitcast.ingest.samples.samples import (
     InputFacts,
     Samples,
     get_keys,
+    has_value,
 )
 from splitcast.ingest.samples.source import SourceDescription, format_option
 from splitcast.ingest.samples.spool import Spool
@@ -53,6 +54,7 @@ class ReadContext:
     source: str = ""  # the name of the input, for messages
     decimal_marks: frozenset[str] = frozenset(".,")  # those that the input's cells can prove
     is_quantity_default: bool = False  # description.quantity is the region's target, not an option
+    keeps_unmatched_records: bool = False  # in Findings, until a later site table describes them
 
 
 class _Run(NamedTuple):
@@ -223,6 +225,10 @@ class SampleSet:
     def reject_future(self, samples: Samples, starts: NDArray[np.int64], subject: str) -> Samples:
         if not np.count_nonzero(is_future := starts > self.context.now):
             return samples
+        is_counted = is_future & (samples["period_s"] != REJECTED) & has_value(samples)
+        if is_counted.any():
+            first_time = min(self.findings.first_future_time, int(starts[is_counted].min()))
+            self.findings.first_future_time = first_time
         message = f"{subject} the future; it is {format_timestamp(self.context.now)}"
         return self.findings.reject_samples(samples, is_future, "future", message)
 
@@ -230,7 +236,10 @@ class SampleSet:
         """Set the `periods` of times that are ranges. Among end times, move those to their end."""
         periods = self.round_inclusive_periods(periods) * (samples["period_s"] != REJECTED)
         is_range = periods > 0
-        samples["period_s"][is_range] = np.maximum(periods, samples["period_s"])[is_range]
+        # A range may end at the last second or minute of the period that its row states.
+        stated = samples["period_s"]
+        is_inclusive = (stated == periods + 1) | ((stated == periods + 60) & (stated > 120))
+        samples["period_s"][is_range] = np.where(is_inclusive, stated, periods)[is_range]
         if self.is_end_time:
             samples["timestamp"] += samples["period_s"] * is_range
 

@@ -80,6 +80,9 @@ class Findings:
     unknown_detectors: dict[str, None] = field(default_factory=dict)
     number_errors: dict[tuple[int, Quantity], str] = field(default_factory=dict)  # by row
     subdivision_column: str | None = None  # such as lane, if a detector has several values in it
+    first_future_time: float = np.inf  # of the rows that were rejected as `future`
+    # The XML of the DATEX II records that do not fit the site table, with keeps_unmatched_records
+    unmatched_records: list[bytes] = field(default_factory=list)
 
     def reject_samples(
         self, samples: Samples, mask: NDArray[np.bool_], cause: str, message: Message

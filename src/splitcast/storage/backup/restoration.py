@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 from splitcast.schema.quantities import Quantity
 from splitcast.schema.readings import ReadingBlock, ReadingParts, sum_parts
+from splitcast.storage.backup.pulled_restoration import plan_pulled_restore
 from splitcast.storage.readings.changes import (
     OperationWriter,
     add_aliases,
@@ -49,18 +50,13 @@ from splitcast.storage.readings.operations import (
     MergeRecords,
     OperationResult,
     RestoreDeletions,
-    RestorePulledValues,
     RestoreRecords,
 )
-from splitcast.storage.readings.posts import split_contents
-from splitcast.storage.readings.pulled import select_unrecorded_values
 from splitcast.storage.readings.retention import find_retained_cells, select_retained_layers
 from splitcast.storage.readings.stamps import (
     POST_BIT,
     decode_chunk,
     encode_chunk,
-    find_newest_stamp,
-    rename_detectors,
 )
 from splitcast.storage.readings.store import ReadingStore
 
@@ -152,7 +148,8 @@ class Restoration:
         )
         records = self._plan_records(stamp)
         result += run_operations(add_aliases(writer, self._aliases), chain(deletions, records))
-        run_operations(add_aliases(writer, self._aliases), self._plan_pulled_values())
+        pulled = plan_pulled_restore(self._store, self._backup, self._aliases, self._expiry_end)
+        run_operations(add_aliases(writer, self._aliases), pulled)
         if not (result.change_id or unfinished_ids):
             return result
         run_operations(writer, [*_plan_screening(screening), replace(last, time=time.time())])
@@ -167,32 +164,6 @@ class Restoration:
             item = pair.compare_readings(includes_gaps)
             if (item.is_different | item.is_deleted_in_store | item.is_deleted_in_backup).any():
                 yield item
-
-    def _plan_pulled_values(self) -> Iterator[RestorePulledValues]:
-        """Without these records, a source would replace the restored corrections."""
-        store = self._store
-        with self._backup.open_records() as records:
-            keys = records.list_pulled_keys()
-        for key in keys:
-            index, period_s, _, source = key
-            with self._backup.open_records() as records:
-                saved = records.read_pulled_values(key)
-            assert saved
-            start = index * store.chunk_span_s
-            content = ReadingParts(period_s, rename_detectors(saved, self._aliases).get_block())
-            with store.open_records() as records:
-                if 0 != self._expiry_end > start and not records.list_chunk_indexes(
-                    start, start + 1
-                ):
-                    continue
-                gaps = select_unrecorded_values(records, source, content, self._aliases)
-            for item in split_contents(gaps, store.interval_s):
-                yield RestorePulledValues(
-                    time=time.time(),
-                    source=source,
-                    source_time=find_newest_stamp(saved),
-                    content=item,
-                )
 
     def _plan_records(self, max_stamp: int) -> Iterator[RestoreRecords]:
         """A stamp above `max_stamp` would let the rest of an interrupted post hide later writes."""

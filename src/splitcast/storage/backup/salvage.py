@@ -44,6 +44,7 @@ from splitcast.storage.readings.records import (
     PulledValues,
     Records,
     Revision,
+    SourceRecord,
     StoredLayers,
     decode_integer,
     get_key,
@@ -61,6 +62,7 @@ INDEX_KEY_SIZE, PAIR_KEY_SIZE = 1 + keys.INTEGER_SIZE, 1 + 2 * keys.INTEGER_SIZE
 MAX_TIMESTAMP = 1 << 33  # a key with a later time is damaged
 _RECORD_TYPES = (
     PulledValues,
+    SourceRecord,
     Appendix,
     Chunk,
     StoredLayers,
@@ -215,6 +217,9 @@ class _Salvage:
                     records.write_pulled_values(pulled)
                 elif content := _select_overridden_values(records, pulled):
                     records.write_pulled_values(replace(pulled, content=content))
+        for _, saved in self._read_records(keys.SOURCE_PREFIX, SourceRecord):
+            with self._target.open_records(is_read_only=False) as records:
+                records.write_source_record(saved)
 
     def _copy_revisions(self, records: Records, revision_keys: list[bytes]) -> None:
         """Without their chunk's tombstones, an undo would merge deleted readings back."""
@@ -367,7 +372,7 @@ class _Salvage:
                 return get_key(keys.LAYERS_PREFIX, index), (record.stamp,)
             case StoredLayers() if len(key) == INDEX_KEY_SIZE:
                 return keys.LAYERS_PREFIX + key[1:], (0,)
-            case Revision() | PulledValues():
+            case Revision() | PulledValues() | SourceRecord():
                 return record.get_key(), (record.stamp,)
             case Change():
                 order = record.stamp, record.updated_at

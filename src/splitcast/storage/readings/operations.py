@@ -127,19 +127,55 @@ class StoreReadings(_Operation, frozen=True, kw_only=True, tag="StoreReadings"):
     stamp: int | None = None
 
 
+class SourceProgress(Struct, frozen=True, omit_defaults=True):
+    """Which times a source has requested from a feed with history."""
+
+    timestamp: int = 0  # of the newest reading of its finished polls
+    first_timestamp: int = 0  # it has never requested an earlier time
+    gaps: tuple[tuple[int, int], ...] = ()  # the spans between those two that it has yet to request
+
+
+class SourceUpdate(Struct, frozen=True, omit_defaults=True):
+    """A change to the records of `source_state.py`."""
+
+    session: str = ""
+    begins_session: bool = False
+    documents: dict[str, bytes] = {}  # by name; they are saved with a poll's first readings
+    deleted_names: tuple[str, ...] = ()  # these and `progress` are saved with its last readings
+    progress: SourceProgress | None = None
+
+    def has_changes(self) -> bool:
+        return self != SourceUpdate(self.session)
+
+
 class StorePulledReadings(StoreReadings, frozen=True, kw_only=True, tag="StorePulledReadings"):
     """Like a post, but it writes only the values that `source` has changed. See `pulled.py`."""
 
     source: str
-    source_time: int  # Unix nanoseconds at which the source had these values
+    source_time: (
+        int  # orders the values of `source`; about the Unix nanoseconds at which it had them
+    )
+    # Release 0.7.0 logged none. If its session has ended, the result `is_conflict`.
+    update: SourceUpdate | None = None
+    records_repetitions: bool = False  # a repeated value gets `source_time` too
 
 
 class RestorePulledValues(_Operation, frozen=True, kw_only=True, tag="RestorePulledValues"):
-    """Fills the gaps in the record of what `source` has sent. It changes no reading."""
+    """Adds to the record of what `source` has sent, where it is newer. It changes no reading."""
 
     source: str
     source_time: int
     content: ReadingParts
+    # The source time of each cell, as in Chunk. Release 0.7.0 logged none, and only filled gaps.
+    stamps: list[bytes] = []
+
+
+class RestoreSourceRecord(_Operation, frozen=True, kw_only=True, tag="RestoreSourceRecord"):
+    """Merges a backup's SourceRecord into the store."""
+
+    source: str
+    name: str
+    content: bytes
 
 
 class RestoreDeletions(_Operation, frozen=True, kw_only=True, tag="RestoreDeletions"):
@@ -244,6 +280,7 @@ Operation = (
     | RestoreDeletions
     | RestoreRecords
     | PackLayers
+    | RestoreSourceRecord
     | ImportReadings
     | DeleteReadings
     | RevertChange

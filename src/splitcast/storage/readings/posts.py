@@ -15,6 +15,7 @@ from splitcast.storage.readings.changes import plan_post
 from splitcast.storage.readings.chunks import EMPTY_BLOCK, find_readings, merge_blocks, select_rows
 from splitcast.storage.readings.layers import WHOLE_INTERVALS
 from splitcast.storage.readings.operations import Operation, StorePulledReadings, StoreReadings
+from splitcast.storage.readings.pulled import Pull
 from splitcast.storage.readings.store import (
     MAX_CHUNKS_PER_TRANSACTION,
     MAX_READINGS_PER_TRANSACTION,
@@ -96,13 +97,23 @@ def plan_request(
     ]
 
 
-def plan_pull(
-    contents: list[ReadingParts], source: str, source_time: int
-) -> Iterator[StorePulledReadings]:
-    """Yield an operation for each of `contents`. Repeating one has no effect."""
-    for item in sorted(contents, key=lambda item: item.block.timestamps.item(0)):
-        fields = asdict(_plan_operation([item]))
-        yield StorePulledReadings(**fields, source=source, source_time=source_time)
+def plan_pull(contents: list[ReadingParts], pull: Pull) -> Iterator[StorePulledReadings]:
+    """Yield an operation for each of `contents`, or one for the update. Repeating has no effect."""
+    groups = [[item] for item in sorted(contents, key=lambda item: item.block.timestamps.item(0))]
+    groups = groups or ([[]] if pull.update and pull.update.has_changes() else [])
+    for index, group in enumerate(groups):
+        update = pull.update
+        if update and index > 0:
+            update = replace(update, documents={})
+        if update and index < len(groups) - 1:
+            update = replace(update, deleted_names=(), progress=None)
+        yield StorePulledReadings(
+            **asdict(_plan_operation(group)),
+            source=pull.source,
+            source_time=pull.source_time,
+            update=update,
+            records_repetitions=pull.records_repetitions,
+        )
 
 
 def _compute_rows_digest(contents: list[ReadingParts]) -> str:

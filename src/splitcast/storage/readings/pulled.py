@@ -5,7 +5,8 @@ written, so a repetition never replaces a correction, a deletion or an undo. The
 in the transaction of the readings, so it is replicated, backed up and expired with them.
 
 Each value has a source time, such as the modification time of its file. An older value does not
-replace a newer one, so the files of a directory can be read again in any order.
+replace a newer one, so files and messages can be read again in any order. Where retention has
+removed the record, the source's values are ignored.
 
 A chunk's record is divided into segments of consecutive times, so that a large site rewrites only
 its newest few intervals with each poll.
@@ -29,26 +30,35 @@ from splitcast.storage.readings.chunks import (
     split_block,
 )
 from splitcast.storage.readings.layers import WHOLE_INTERVALS
-from splitcast.storage.readings.operations import RestorePulledValues, StorePulledReadings
+from splitcast.storage.readings.operations import (
+    RestorePulledValues,
+    SourceUpdate,
+    StorePulledReadings,
+)
 from splitcast.storage.readings.records import PulledKey, PulledValues, Records
+from splitcast.storage.readings.source_state import SourceState, read_source_state
 from splitcast.storage.readings.stamps import (
     NO_STAMP,
+    StampedBlock,
     decode_chunk,
     encode_chunk,
-    find_newest_stamp,
     merge_newest,
     rename_detectors,
     set_stamp,
 )
 
 FULL_SEGMENT_BYTES = 1 << 19  # of values; each segment also repeats the detector ids
+UNORDERED = NO_STAMP  # the source time of values that only fill cells without a recorded value
 
 
-class SourcePosition(NamedTuple):
-    """How far a source has been pulled. Both are 0 if it has sent nothing."""
+class Pull(NamedTuple):
+    """Who has sent some readings, and when. The fields are those of StorePulledReadings."""
 
-    timestamp: int = 0  # of its newest reading
-    source_time: int = 0  # the newest one in the chunk of that reading
+    source: str
+    source_time: int
+    aliases: Mapping[str, str] = {}
+    update: SourceUpdate | None = None
+    records_repetitions: bool = False
 
 
 class _Difference(NamedTuple):
@@ -57,35 +67,32 @@ class _Difference(NamedTuple):
     key: PulledKey
     recorded: Chunk | None
     cells: Chunk  # with their source time as stamp
-
-    def get_content(self) -> ReadingParts:
-        return ReadingParts(self.key.period_s, self.cells.get_block())
+    changed: Chunk | None  # those of `cells` that are no repetitions
 
 
 def select_changed_values(
-    records: Records,
-    source: str,
-    source_time: int,
-    contents: Iterable[ReadingParts],
-    aliases: Mapping[str, str],
+    records: Records, pull: Pull, contents: Iterable[ReadingParts]
 ) -> list[ReadingParts]:
-    """Return the values of `contents` that a StorePulledReadings would write now."""
-    differences = _find_differences(records, source, source_time, contents, aliases, True)
-    return [item.get_content() for item in differences]
-
-
-def select_unrecorded_values(
-    records: Records, source: str, content: ReadingParts, aliases: Mapping[str, str]
-) -> list[ReadingParts]:
-    """Return the values of `content` for whose cells `source` has sent nothing."""
-    differences = _find_differences(records, source, 0, [content], aliases, False)
-    return [item.get_content() for item in differences]
+    """Return the values of `contents` that a StorePulledReadings would record now."""
+    differences = _find_differences(
+        records, pull, read_source_state(records, pull.source), contents
+    )
+    return [ReadingParts(item.key.period_s, item.cells.get_block()) for item in differences]
 
 
 def record_pulled_values(records: Records, operation: StorePulledReadings) -> StorePulledReadings:
-    """Record the changed values of `operation`, and return it with only those."""
-    contents = [ReadingParts(WHOLE_INTERVALS, operation.block), *operation.parts]
-    changed = _write_differences(records, operation, contents)
+    """Record the values of `operation`, and return it with only those that are to be stored."""
+    source, source_time = operation.source, operation.source_time
+    pull = Pull(source, source_time, operation.aliases, None, operation.records_repetitions)
+    state = read_source_state(records, source) if operation.update else SourceState()
+    contents, changed = [ReadingParts(WHOLE_INTERVALS, operation.block), *operation.parts], []
+    for item in _find_differences(records, pull, state, contents):
+        _write_difference(records, item)
+        chunk = item.changed
+        if chunk and source_time < state.source_time:
+            chunk = _remove_superseded_cells(records, pull, item.key, chunk)
+        if chunk:
+            changed.append(ReadingParts(item.key.period_s, chunk.get_block()))
     blocks = [item.block for item in changed if item.period_s == WHOLE_INTERVALS]
     return replace(
         operation,
@@ -94,70 +101,102 @@ def record_pulled_values(records: Records, operation: StorePulledReadings) -> St
     )
 
 
+def select_newer_values(
+    records: Records, source: str, period_s: int, saved: StampedBlock, aliases: Mapping[str, str]
+) -> list[Chunk]:
+    """Return the cells of `saved`, from a backup, that are newer than the recorded ones."""
+    return [item.cells for item in _find_newer_cells(records, source, period_s, saved, aliases)]
+
+
 def restore_pulled_values(records: Records, operation: RestorePulledValues) -> None:
-    _write_differences(records, operation, [operation.content])
+    source, content, aliases = operation.source, operation.content, operation.aliases
+    if operation.stamps:
+        saved = decode_chunk(replace(create_chunk(content.block), stamps=operation.stamps))
+        differences = _find_newer_cells(records, source, content.period_s, saved, aliases)
+    else:
+        gaps = _find_differences(
+            records, Pull(source, UNORDERED, aliases), SourceState(), [content]
+        )
+        differences = (x._replace(cells=set_stamp(x.cells, operation.source_time)) for x in gaps)
+    for item in differences:
+        _write_difference(records, item)
 
 
-def find_source_position(records: Records, source: str) -> SourcePosition:
-    keys = [key for key in records.list_pulled_keys() if key.source == source]
-    chunks = [
-        chunk
-        for key in keys
-        if key.chunk_index == keys[-1].chunk_index and (chunk := records.read_pulled_values(key))
-    ]
-    return SourcePosition(
-        max((chunk.get_last_timestamp() for chunk in chunks), default=0),
-        max(map(find_newest_stamp, chunks), default=0),
-    )
-
-
-def _write_differences(
-    records: Records,
-    operation: StorePulledReadings | RestorePulledValues,
-    contents: Iterable[ReadingParts],
-) -> list[ReadingParts]:
-    source, written = operation.source, []
-    includes_recorded = isinstance(operation, StorePulledReadings)
-    for item in _find_differences(
-        records, source, operation.source_time, contents, operation.aliases, includes_recorded
-    ):
-        merged = item.cells
-        if item.recorded:  # among equal source times, the first of these chunks wins
-            is_appended = item.recorded.get_last_timestamp() < item.cells.get_first_timestamp()
-            merged = merge_newest(
-                [item.recorded, merged] if is_appended else [merged, item.recorded]
-            )
-        records.write_pulled_values(PulledValues(*item.key, merged))
-        written.append(item.get_content())
-    return written
+def _write_difference(records: Records, item: _Difference) -> None:
+    merged = item.cells
+    if item.recorded:  # among equal source times, the first of these chunks wins
+        is_appended = item.recorded.get_last_timestamp() < item.cells.get_first_timestamp()
+        merged = merge_newest([item.recorded, merged] if is_appended else [merged, item.recorded])
+    records.write_pulled_values(PulledValues(*item.key, merged))
 
 
 def _find_differences(
-    records: Records,
-    source: str,
-    source_time: int,
-    contents: Iterable[ReadingParts],
-    aliases: Mapping[str, str],
-    includes_recorded: bool,
+    records: Records, pull: Pull, state: SourceState, contents: Iterable[ReadingParts]
 ) -> Iterator[_Difference]:
-    """Without `includes_recorded`, only the cells that have no recorded value differ."""
+    source_time = pull.source_time
     for content in contents:
-        for key, block in _split_segments(records, source, content):
-            recorded = records.read_pulled_values(key)
-            recorded = recorded and rename_detectors(recorded, aliases)
-            cells: Chunk | None = set_stamp(create_chunk(block), source_time)
-            if recorded and recorded.get_last_timestamp() >= block.timestamps[0]:
-                new, old = decode_chunk(cells), decode_chunk(recorded).align_cells(block)
-                max_stamp = source_time if includes_recorded else NO_STAMP
-                masks = {
-                    quantity: (values != old.get_values(quantity))
-                    & (old.get_stamps(quantity) <= max_stamp)
-                    & ~np.isnan(values)
-                    for quantity, values in new.values.items()
-                }
-                cells = encode_chunk(new.select_cells(masks).remove_empty_columns())
-            if cells:
-                yield _Difference(key, recorded, cells)
+        for key, block in _split_segments(records, pull.source, content):
+            recorded = _read_segment(records, key, pull.aliases)
+            has_expired = state.expired_start <= key.start < state.expired_end != 0
+            cells = set_stamp(create_chunk(block), max(source_time, 0))
+            if not (
+                has_expired or (recorded and recorded.get_last_timestamp() >= block.timestamps[0])
+            ):
+                yield _Difference(key, recorded, cells, cells)
+                continue
+            new, old = decode_chunk(cells), decode_chunk(recorded).align_cells(block)
+            changed_masks, newer_masks = {}, {}
+            for quantity, values in new.values.items():
+                stamps = old.get_stamps(quantity)
+                is_newer = ~np.isnan(values) & (stamps <= source_time)
+                if has_expired:
+                    is_newer &= stamps != NO_STAMP
+                changed_masks[quantity] = is_newer & (values != old.get_values(quantity))
+                newer_masks[quantity] = changed_masks[quantity] | is_newer & (stamps < source_time)
+            changed = newer = encode_chunk(new.select_cells(changed_masks).remove_empty_columns())
+            if pull.records_repetitions:
+                newer = encode_chunk(new.select_cells(newer_masks).remove_empty_columns())
+            if newer:
+                yield _Difference(key, recorded, newer, changed)
+
+
+def _find_newer_cells(
+    records: Records, source: str, period_s: int, saved: StampedBlock, aliases: Mapping[str, str]
+) -> Iterator[_Difference]:
+    for key, block in _split_segments(records, source, ReadingParts(period_s, saved)):
+        recorded = _read_segment(records, key, aliases)
+        new, old = saved.align_cells(block), decode_chunk(recorded).align_cells(block)
+        masks = {
+            quantity: new.stamps[quantity] > old.get_stamps(quantity) for quantity in new.values
+        }
+        if cells := encode_chunk(new.select_cells(masks).remove_empty_columns()):
+            yield _Difference(key, recorded, cells, None)
+
+
+def _remove_superseded_cells(
+    records: Records, pull: Pull, key: PulledKey, chunk: Chunk
+) -> Chunk | None:
+    """Omit the intervals for which the source has later sent values of another period."""
+    cells, interval_s = decode_chunk(chunk), records.interval_s
+    for other_key in records.list_pulled_keys(key.chunk_index):
+        if other_key.source != key.source or other_key.period_s == key.period_s:
+            continue
+        other = decode_chunk(_read_segment(records, other_key, pull.aliases))
+        times, starts = np.unique(other.timestamps // interval_s * interval_s, return_index=True)
+        stamps = {name: np.maximum.reduceat(array, starts) for name, array in other.stamps.items()}
+        values = {name: array[starts] for name, array in other.values.items()}
+        newest = StampedBlock(times, other.detector_ids, values, stamps).align_cells(
+            cells, interval_s
+        )
+        cells = cells.select_cells(
+            {x: newest.get_stamps(x) <= pull.source_time for x in cells.values}
+        )
+    return encode_chunk(cells.remove_empty_columns())
+
+
+def _read_segment(records: Records, key: PulledKey, aliases: Mapping[str, str]) -> Chunk | None:
+    recorded = records.read_pulled_values(key)
+    return recorded and rename_detectors(recorded, aliases)
 
 
 def _split_segments(

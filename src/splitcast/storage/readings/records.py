@@ -15,6 +15,7 @@ prefix. Every value has a checksum.
     q REQUEST_NUMBER [REQUEST_ID]   a request id, to delete the oldest; a restored one has both
     r REQUEST_ID             the result of that request
     s CHUNK_INDEX PERIOD START SOURCE   the values that a pulled source has last sent, from START
+    t SOURCE / NAME          the state of a pulled source, or a document that it has saved
     u CHUNK_INDEX NAME       a revision: layers that only an undo reads
     v VERSION CHUNK_INDEX    one per chunk: the version and the checksum of its newest write
 
@@ -65,6 +66,7 @@ PARTS_PREFIX = b"p"
 REQUEST_NUMBER_PREFIX = b"q"
 REQUEST_PREFIX = b"r"
 PULLED_PREFIX = b"s"
+SOURCE_PREFIX = b"t"
 REVISION_PREFIX = b"u"
 VERSION_PREFIX = b"v"
 CONTENT_PREFIXES = (CHUNK_PREFIX, LAYERS_PREFIX, PARTS_PREFIX)
@@ -169,6 +171,18 @@ class PulledValues(Struct, frozen=True):
 
     def get_key(self) -> bytes:
         return PulledKey(self.chunk_index, self.period_s, self.start, self.source).encode_key()
+
+
+class SourceRecord(Struct, frozen=True):
+    """See source_state.py. The name of a source has no slash."""
+
+    source: str
+    name: str
+    content: bytes
+    stamp: int = 0  # of this record
+
+    def get_key(self) -> bytes:
+        return SOURCE_PREFIX + f"{self.source}/{self.name}".encode()
 
 
 class Records:
@@ -504,6 +518,22 @@ class Records:
 
     def delete_pulled_values(self, key: PulledKey) -> None:
         self._write_record(key.encode_key(), None)
+
+    def list_source_keys(self, source: str = "") -> list[tuple[str, str]]:
+        """Return the source and the name of each SourceRecord of `source`, or of all sources."""
+        prefix = f"{source}/" if source else ""
+        keys = self._scan_keys(SOURCE_PREFIX + prefix.encode())
+        return [(prefix + key.decode(errors="replace")).partition("/")[::2] for key in keys]
+
+    def read_source_record(self, source: str, name: str) -> SourceRecord | None:
+        record = self._read_record(key := SourceRecord(source, name, b"").get_key(), SourceRecord)
+        self.require_consistency(record is None or record.get_key() == key)
+        return record
+
+    def write_source_record(self, record: SourceRecord) -> None:
+        """A record without content is deleted."""
+        stamped = replace(record, stamp=self.metadata.stamp)
+        self._write_record(record.get_key(), stamped if record.content else None)
 
     def read_change(self, change_id: str) -> Change | None:
         change = self._read_record(CHANGE_PREFIX + change_id.encode(), Change)

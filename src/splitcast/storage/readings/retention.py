@@ -21,6 +21,7 @@ from splitcast.storage.readings.layers import (
 )
 from splitcast.storage.readings.parts import mark_intervals
 from splitcast.storage.readings.records import PulledValues, Records
+from splitcast.storage.readings.source_state import record_expiry
 from splitcast.storage.readings.stamps import (
     NO_STAMP,
     Mask,
@@ -68,6 +69,7 @@ def expire_chunk(records: Records, index: int) -> None:
     chunk, interval_s = records.read_chunk(index), records.interval_s
     if not can_expire(layers := records.read_layers(index, chunk)):
         return
+    record_expiry(records, index)
     if not any(layer.period_s == RETAINED for layer in layers):
         records.delete_chunk(index, chunk)
         return

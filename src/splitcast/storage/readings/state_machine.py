@@ -38,6 +38,7 @@ from splitcast.storage.readings.operations import (
     RestoreDeletions,
     RestorePulledValues,
     RestoreRecords,
+    RestoreSourceRecord,
     RevertChange,
     RevertRepetitions,
     StorePulledReadings,
@@ -58,6 +59,7 @@ from splitcast.storage.readings.selection import (
     remove_overwriting_parts,
     remove_written_cells,
 )
+from splitcast.storage.readings.source_state import apply_source_update, restore_source_record
 from splitcast.storage.readings.stamps import (
     NO_STAMP,
     POST_BIT,
@@ -83,6 +85,10 @@ class StateMachine:
         self._metadata.stamp = compute_next_stamp(self._metadata.stamp, operation.time)
         request = self._records.read_request(operation.request_id) if operation.request_id else None
         if isinstance(operation, StorePulledReadings) and not request:
+            if operation.update and not apply_source_update(
+                self._records, operation.source, operation.source_time, operation.update
+            ):
+                return OperationResult(is_conflict=True)
             operation = record_pulled_values(self._records, operation)
         if isinstance(operation, StoreReadings):
             return self._store_readings(operation, request)
@@ -112,6 +118,9 @@ class StateMachine:
                 result = self._restore_records(operation)
             case PackLayers():
                 result = self._pack_layers(operation)
+            case RestoreSourceRecord():
+                restore_source_record(self._records, operation)
+                result = OperationResult()
             case JoinRepetition():
                 return OperationResult()
         if isinstance(operation, ImportReadings | DeleteReadings):

@@ -325,6 +325,8 @@ class ReadingStore:
             known_count += sum(len(records.list_revision_names(index)) for index in indexes)
             known_count += 2 * len(dict(records.read_requests()))
             known_count += len(pulled_keys := records.list_pulled_keys())
+            source_keys = records.list_source_keys()
+            known_count += sum(bool(records.read_source_record(*key)) for key in source_keys)
             records.require_consistency(known_count == records.count_keys(b""))
         for key in pulled_keys:
             with self.open_records() as records:

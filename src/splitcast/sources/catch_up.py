@@ -1,0 +1,186 @@
+"""Requests the gaps of a feed with history, in bounded pieces between its live polls.
+
+If the request has {{now}}, a gap is requested in windows, the newest first, and each finished
+window is saved as progress. Otherwise it is one reply, of any number of pages.
+"""
+
+import shutil
+import tempfile
+import time
+from collections.abc import Generator, Iterator
+from contextlib import ExitStack, closing
+from itertools import pairwise
+from typing import IO
+
+import xxhash
+from msgspec.structs import replace
+
+from splitcast.ingest.samples.timestamps import format_timestamp
+from splitcast.schema.time_grid import DAY_S, HOUR_S
+from splitcast.sources.documents import DocumentReader
+from splitcast.sources.http_client import MAX_MEMORY_BYTES, Download
+from splitcast.sources.http_pages import MAX_PAGE_COUNT, REPLY, PageFetcher
+from splitcast.sources.polls import Poll, SourceClock, SourceError
+from splitcast.storage.readings.operations import SourceProgress
+
+PIECE_DURATION_S = 1.0  # of the requests whose pages are stored together
+MAX_PIECE_BYTES = 16_000_000  # unless one page is larger
+MAX_REPLY_PAGE_COUNT = 1_000_000
+MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 2.0, 600.0
+
+
+class CatchUp:
+    """Owns the progress of a URL with {{since}}."""
+
+    def __init__(
+        self, reader: DocumentReader, clock: SourceClock, progress: SourceProgress
+    ) -> None:
+        self._reader, self._clock, self.progress = reader, clock, progress
+        self._interval_s = reader.task.configuration.manifest.parameters.interval_s
+        self._window_s = max(int(reader.settings.overlap), HOUR_S)
+        self._has_upper_bound = "now" in reader.settings.list_placeholders()
+        self._was_window_refused = False
+        self._pieces: Generator[Poll, None, None] | None = None  # of the current window
+        self._retry_delay_s, self._retry_time = MIN_RETRY_DELAY_S, 0.0
+        self._error: SourceError | None = None
+
+    def close(self) -> None:
+        if self._pieces:
+            self._pieces.close()
+
+    def get_position(self) -> int:
+        """Return the time from which live polls continue, or 0 before the first reading."""
+        return max([self.progress.timestamp, *(end for _, end in self.progress.gaps)])
+
+    def compute_since(self, timestamp: int) -> int:
+        since = timestamp - self._reader.settings.overlap
+        return int(since // self._interval_s * self._interval_s)
+
+    def record_live_poll(self, poll: Poll, start: int) -> None:
+        """`poll` has all readings from `start`. A gap remains if that is after the position."""
+        progress, position = self.progress, self.get_position()
+        if 0 < position < start:
+            progress = replace(progress, gaps=(*progress.gaps, (position, start)))
+        elif not position and poll.find_newest_timestamp():
+            progress = replace(progress, first_timestamp=start)
+        self._save_progress(poll, progress)
+
+    def get_retry_time(self) -> float | None:
+        """Return the monotonic time of the next piece, or None without a gap."""
+        return self._retry_time if self.progress.gaps else None
+
+    def fetch_piece(self) -> Poll:
+        self._pieces = self._pieces or self._iterate_window(self.progress.gaps[0])
+        if poll := next(self._pieces, None):
+            return poll
+        self._pieces = None
+        return Poll(has_backlog=True)
+
+    def list_errors(self) -> list[SourceError]:
+        if not (gaps := self.progress.gaps):
+            return []
+        start, end = min(x[0] for x in gaps), max(x[1] for x in gaps)
+        span = f"from {format_timestamp(start)} to {format_timestamp(end)}"
+        message = f"readings {span} are yet to be fetched"
+        return [SourceError("source_behind", message), *filter(None, [self._error])]
+
+    def _iterate_window(self, gap: tuple[int, int]) -> Generator[Poll, None, None]:
+        # A feed may refuse a {{now}} in the past, so every other attempt then has the present.
+        is_bounded = self._has_upper_bound and not self._was_window_refused
+        start, end = max(gap[0], gap[1] - self._window_s) if is_bounded else gap[0], gap[1]
+        remaining = [(gap[0], start)] * (gap[0] < start)
+        piece_count, start_time, failed = 0, time.monotonic(), []
+        try:
+            since, until = self.compute_since(start), end if is_bounded else 0
+            with closing(PageFetcher(self._reader, since, until, must_be_complete=True)) as fetcher:
+                for poll in self._iterate_pieces(fetcher):
+                    wait = self._reader.find_wait(poll.results)
+                    if wait and wait.valid_time <= end:
+                        raise SourceError("source_waiting", "past readings wait for the clock")
+                    if poll.find_newest_timestamp() > end + self._reader.settings.overlap + HOUR_S:
+                        self._has_upper_bound &= not is_bounded  # {{now}} has another purpose
+                    piece_count += 1
+                    self._save_progress(poll, self.progress)
+                    yield poll
+            if piece_count == 1 and time.monotonic() - start_time < PIECE_DURATION_S:
+                self._window_s = max(min(2 * self._window_s, DAY_S), self._window_s)
+            self._error, self._retry_delay_s = None, MIN_RETRY_DELAY_S
+        except SourceError as error:
+            self._observe_failure(error, is_bounded)
+            failed = [(start, end)]  # it goes last, so that it holds up no other window
+        poll, gaps = Poll(has_backlog=True), (*remaining, *self.progress.gaps[1:], *failed)
+        self._save_progress(poll, replace(self.progress, gaps=gaps))
+        yield poll
+
+    def _observe_failure(self, error: SourceError, is_bounded: bool) -> None:
+        self._error = error
+        self._was_window_refused = (
+            is_bounded and error.code == "source_refused" and not error.retry_after_s
+        )
+        if is_bounded and error.code in ("source_too_large", "source_timeout"):
+            self._window_s = max(self._window_s // 2, self._interval_s)
+        self._retry_time = time.monotonic() + max(self._retry_delay_s, error.retry_after_s)
+        self._retry_delay_s = min(2 * self._retry_delay_s, MAX_RETRY_DELAY_S)
+
+    def _iterate_pieces(self, fetcher: PageFetcher) -> Iterator[Poll]:
+        """If a reading may have records on several pages, only the last piece has results."""
+        reader, digests = self._reader, set[int]()
+        first_source_time, offsets = self._clock.create_source_time(), [0]
+        with tempfile.TemporaryFile() as spool:
+            while not fetcher.is_finished:
+                poll = Poll(source_time=self._clock.create_source_time(), has_backlog=True)
+                with ExitStack() as files:
+                    pages = [item.content for item in self._fetch_pages(fetcher, files, digests)]
+                    if not reader.has_multi_record_readings or (
+                        fetcher.is_finished and not offsets[-1]
+                    ):
+                        poll.results = reader.parse_documents(pages, REPLY) if pages else []
+                    else:
+                        for page in pages:
+                            shutil.copyfileobj(page, spool)
+                            offsets.append(spool.tell())
+                if fetcher.is_finished and offsets[-1]:
+                    poll.source_time = first_source_time
+                    poll.results = reader.parse_backlog(
+                        _iterate_spooled_pages(spool, offsets), REPLY
+                    )
+                yield poll
+
+    def _fetch_pages(
+        self, fetcher: PageFetcher, files: ExitStack, digests: set[int]
+    ) -> list[Download]:
+        """`digests` are those of the reply's earlier pages."""
+        timeout_s, downloads = self._reader.settings.timeout, list[Download]()
+        deadline = time.perf_counter() + PIECE_DURATION_S
+        while download := fetcher.fetch_page(files, timeout_s, timeout_s):
+            downloads.append(download)
+            digest = xxhash.xxh3_64()
+            while content := download.content.read(MAX_MEMORY_BYTES):
+                digest.update(content)
+            download.content.seek(0)
+            digest.update(download.find_next_link().encode())
+            is_repeated = digest.intdigest() in digests and not fetcher.is_finished
+            if is_repeated or fetcher.request_count > MAX_REPLY_PAGE_COUNT:
+                raise SourceError("source_too_large", f"the pages of {REPLY} do not end")
+            digests.add(digest.intdigest())
+            is_full = (
+                len(downloads) == MAX_PAGE_COUNT or sum(x.size for x in downloads) > MAX_PIECE_BYTES
+            )
+            if fetcher.is_finished or is_full or time.perf_counter() > deadline:
+                break
+        return downloads
+
+    def _save_progress(self, poll: Poll, progress: SourceProgress) -> None:
+        timestamp = max(progress.timestamp, poll.find_newest_timestamp())
+        if (progress := replace(progress, timestamp=timestamp)) != self.progress:
+            self.progress = poll.progress = progress
+
+
+def _iterate_spooled_pages(spool: IO[bytes], offsets: list[int]) -> Iterator[IO[bytes]]:
+    spool.seek(0)
+    for start, end in pairwise(offsets):
+        with tempfile.SpooledTemporaryFile(MAX_MEMORY_BYTES) as page:
+            for offset in range(start, end, MAX_MEMORY_BYTES):
+                page.write(spool.read(min(MAX_MEMORY_BYTES, end - offset)))
+            page.seek(0)
+            yield page

@@ -1,0 +1,209 @@
+"""Requests the pages of one reply: the placeholders of each request, and where the pages end."""
+
+import asyncio
+import json
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from datetime import UTC, datetime
+from typing import IO, Any
+from urllib.parse import quote
+from xml.sax.saxutils import escape
+from zoneinfo import ZoneInfo
+
+import httpx
+
+from splitcast.ingest.samples.pull_settings import PAGE_PLACEHOLDERS, PLACEHOLDER_PATTERN
+from splitcast.sources.credentials import Credentials
+from splitcast.sources.documents import DocumentReader, PageSummary
+from splitcast.sources.http_client import Download, HttpClient, Request, Validators
+from splitcast.sources.polls import SourceError
+
+MAX_PAGE_COUNT = 500  # of a poll; each is an open file
+MAX_EMPTY_PAGE_COUNT = 10  # in a row; some feeds link to a next page from every page
+TABLE_TIMEOUT_FACTOR = 5
+REPLY, TABLE = "the reply", "the site table"
+TOKEN_ENCODERS: dict[str, Callable[[str], str]] = {  # by a word of the body's Content-Type
+    "json": lambda text: json.dumps(text)[1:-1],
+    "xml": lambda text: escape(text, {'"': "&quot;", "'": "&apos;"}),
+    "urlencoded": lambda text: quote(text, safe=""),
+}
+
+
+class PageFetcher:
+    """Fetches the pages of the source's URL from `since` to `until`, or else its site table.
+
+    With `must_be_complete`, the first page too must show that it is no error page. Call `close`.
+    """
+
+    def __init__(
+        self,
+        reader: DocumentReader,
+        since: int = 0,
+        until: int = 0,
+        is_table: bool = False,
+        must_be_complete: bool = False,
+    ) -> None:
+        task, settings = reader.task, reader.settings
+        self._reader, self._settings, self._is_table = reader, settings, is_table
+        self._must_be_complete = must_be_complete
+        self._name = TABLE if is_table else REPLY
+        self._url_template = (settings.table_url if is_table else settings.url) or ""
+        self._mapping = None if is_table else task.source.mapping
+        self._credentials = Credentials(settings)
+        zone = (self._mapping and self._mapping.time_zone) or task.source.time_zone
+        self._zone = ZoneInfo(zone or task.configuration.manifest.parameters.time_zone)
+        self._times = {"since": since, "now": until or int(time.time())}
+        self._values: dict[str, Any] = {"page": 1, "offset": 0, "page_token": ""}
+        self._values |= self._credentials.secrets
+        self._url: httpx.URL | None = self._build_url(self._url_template)
+        self._client = HttpClient(
+            self._build_url(settings.url or self._url_template), self._credentials, reader
+        )
+        self._runner = asyncio.Runner(loop_factory=asyncio.new_event_loop)
+        self._empty_page_count, self._is_page_promised = 0, False
+        self.request_count = 0
+        self.validators: Validators | None = None  # after `fetch_all_pages`
+
+    @property
+    def is_finished(self) -> bool:
+        return self._url is None
+
+    def close(self) -> None:
+        with self._runner:
+            self._runner.run(self._client.aclose())
+
+    def fetch_all_pages(self, validators: Validators | None, files: ExitStack) -> list[IO[bytes]]:
+        """Return none if the document still matches `validators`."""
+        timeout_s = self._settings.timeout * (TABLE_TIMEOUT_FACTOR if self._is_table else 1)
+        deadline, downloads = time.perf_counter() + timeout_s, list[Download]()
+        while not self.is_finished:
+            if len(downloads) == MAX_PAGE_COUNT:
+                message = f"{self._name} has over {MAX_PAGE_COUNT} pages"
+                raise SourceError("source_too_large", message)
+            conditions = None if downloads else validators
+            remaining_s = deadline - time.perf_counter()
+            if download := self.fetch_page(files, timeout_s, remaining_s, conditions):
+                downloads.append(download)
+                self._reader.check_size(sum(item.size for item in downloads), self._name)
+        # The validators of one page say nothing about other pages, or about another query.
+        headers = "".join(self._settings.headers)
+        is_fixed = (
+            self._build_body() is None and "{{since" not in headers and "{{now" not in headers
+        )
+        if is_fixed and self.request_count == 1:
+            self.validators = downloads[0].get_validators() if downloads else validators
+        return [item.content for item in downloads]
+
+    def fetch_page(
+        self,
+        files: ExitStack,
+        timeout_s: float,
+        remaining_s: float,
+        validators: Validators | None = None,
+    ) -> Download | None:
+        """Return None for no content, which ends the pages. `timeout_s` is for the error."""
+        assert self._url
+        request = Request(self._url, self._build_headers(), self._build_body(), self._name)
+        self.request_count += 1
+        try:
+            coroutine = self._client.download_document(request, validators, files)
+            download = self._runner.run(asyncio.wait_for(coroutine, max(remaining_s, 1e-3)))
+        except TimeoutError:
+            message = f"{self._name} was not complete after {timeout_s:g} s"
+            raise SourceError("source_timeout", message) from None
+        except OSError as error:
+            message = f"cannot buffer {self._name} in TMPDIR: {error.strerror}"
+            raise SourceError("source_failed", message) from None
+        self._url = self._find_next_url(download) if download else None
+        return download
+
+    def _find_next_url(self, download: Download) -> httpx.URL | None:
+        mapping, link = self._mapping, download.find_next_link()
+        has_placeholder = self._uses_placeholder(*PAGE_PLACEHOLDERS)
+        summary = None
+        if mapping and (
+            mapping.next_page
+            or has_placeholder
+            or link
+            or self.request_count > 1
+            or self._must_be_complete
+            or (self._uses_placeholder("since") and not self._reader.page_names)
+        ):
+            summary = self._reader.summarize_page(download.content, self._name)
+        next_page = summary.next_page if summary and summary.next_page != "false" else ""
+        if summary:
+            self._check_page(summary, bool(next_page or link))
+        if has_placeholder:
+            record_count = summary.record_count if summary else 0
+            self._values["page"] += 1
+            self._values["offset"] += record_count
+            self._values["page_token"] = next_page
+            self._is_page_promised = bool(next_page)
+            has_more = next_page if mapping and mapping.next_page else record_count
+            return self._build_url(self._url_template) if has_more else None
+        is_empty = summary is not None and summary.is_empty
+        self._empty_page_count = (self._empty_page_count + 1) * is_empty
+        if not (link := next_page or link) or self._empty_page_count == MAX_EMPTY_PAGE_COUNT:
+            return None
+        self._is_page_promised = True
+        return self._client.resolve_link(download.response.url, link, self._build_body())
+
+    def _check_page(self, summary: PageSummary, has_next_page: bool) -> None:
+        """Some servers send an error with the status 200. It must not count as the last page."""
+        reader = self._reader
+        if summary.record_count or summary.has_record_list:
+            reader.page_names |= summary.names
+        elif not has_next_page and (self.request_count > 1 or self._must_be_complete):
+            # JSON that has announced this page must give it a list, or at least nothing else.
+            is_list_expected = self._is_page_promised and summary.has_record_list is not None
+            if not summary.names <= (set() if is_list_expected else reader.page_names):
+                message = (
+                    f"page {self.request_count} of {self._name} lacks the mapping's records, and "
+                    "may be an error page"
+                )
+                detail = f"{message}; it has {', '.join(sorted(summary.names)):.200}"
+                raise SourceError("source_malformed", message, detail)
+
+    def _uses_placeholder(self, *names: str) -> bool:
+        return not (self._is_table or self._settings.list_placeholders().isdisjoint(names))
+
+    def _build_url(self, template: str) -> httpx.URL:
+        try:
+            return httpx.URL(self._expand_template(template, lambda text: quote(text, safe="")))
+        except httpx.InvalidURL:
+            raise SourceError("source_failed", f"the URL of {self._name} is invalid") from None
+
+    def _build_body(self) -> bytes | None:
+        if self._is_table or (body := self._settings.body) is None:
+            return None
+        headers = (header.lower() for header in self._settings.headers)
+        content_type = next((x for x in headers if x.startswith("content-type:")), "")
+        encode = next((item for word, item in TOKEN_ENCODERS.items() if word in content_type), str)
+        return self._expand_template(body, encode, {"page_token"}).encode()
+
+    def _build_headers(self) -> dict[str, str]:
+        fields = (header.partition(":") for header in self._settings.headers)
+        headers = {name: self._expand_template(value).strip() for name, _, value in fields}
+        if self._settings.username and not self._settings.mqtt:  # the login is the broker's
+            headers["Authorization"] = f"Basic {self._credentials.encode_basic_token()}"
+        return headers
+
+    def _expand_template(
+        self, template: str, encode: Callable[[str], str] = str, names: set[str] | None = None
+    ) -> str:
+        """`encode` applies to the placeholders in `names`, or to all."""
+
+        def expand_placeholder(name: str, time_format: str | None) -> str:
+            text = self._format_placeholder(name, time_format)
+            return encode(text) if names is None or name in names else text
+
+        return PLACEHOLDER_PATTERN.sub(lambda match: expand_placeholder(*match.groups()), template)
+
+    def _format_placeholder(self, name: str, time_format: str | None) -> str:
+        if (timestamp := self._times.get(name)) is None:
+            return str(self._values[name])
+        if time_format in ("unix", "unix_ms"):
+            return str(timestamp * (1000 if time_format == "unix_ms" else 1))
+        moment = datetime.fromtimestamp(timestamp, self._zone if time_format else UTC)
+        return moment.strftime(time_format or "%Y-%m-%dT%H:%M:%SZ")

@@ -1,0 +1,108 @@
+"""A feed with history fills any gap, in pieces, while its live readings are stored."""
+
+import json
+
+import pytest
+
+from splitcast.sources import catch_up, http_pages
+from tests.sources.test_http_source import create_mapping, get_query, list_codes
+from tests.support.feed_servers import format_reply, run_feed_server
+from tests.support.readings import START
+
+PAGE_SIZE, OUTAGE_MINUTE_COUNT = 7, 300
+LANES = {"lane": "lane", "lane_count": "all"}
+
+
+@pytest.fixture
+def feed(wall_clock, monkeypatch):
+    """It has two lanes of each minute, ordered by lane. A poll may have 5 pages."""
+
+    def answer_request(request):
+        query = {name: int(text) for name, text in get_query(request).items()}
+        if reply := feed.intercept_request(query):
+            return reply
+        end = min(query.get("until", wall_clock.now), wall_clock.now)
+        times = range(max(query["since"], START), end, 60)
+        rows = [{"id": "a", "t": t, "lane": x, "n": 1 + x} for x in feed.lanes for t in times]
+        rows = rows[query["offset"] :]
+        return format_reply(json.dumps({"rows": rows[:PAGE_SIZE], "more": len(rows) > PAGE_SIZE}))
+
+    for module in (http_pages, catch_up):
+        monkeypatch.setattr(module, "MAX_PAGE_COUNT", 5)
+    with run_feed_server(answer_request) as feed:
+        feed.intercept_request, feed.lanes, wall_clock.now = lambda _: None, [0], START + 300
+        yield feed
+
+
+def start_source(site, feed, query="&until={{now:unix}}", **fields):
+    url = feed.url + "/?since={{since:unix}}&offset={{offset}}" + query
+    site.start_source(create_mapping(next_page="more", **fields), url=url, overlap=300)
+
+
+def list_flows(flow=1, start=0):
+    return {(minute, "a"): flow for minute in range(start, 5 + OUTAGE_MINUTE_COUNT)}
+
+
+@pytest.mark.parametrize("fields", [{}, LANES])
+@pytest.mark.parametrize("query", ["", "&until={{now:unix}}", "&nonce={{now:unix}}"])
+def test_backlog_beyond_the_limits_is_stored_after_the_live_readings(
+    site, feed, wall_clock, query, fields
+):
+    feed.lanes, flow = ([0, 1], 3) if fields else ([0], 1)
+    start_source(site, feed, query, **fields)
+    site.run_poll()
+    wall_clock.now += 60 * OUTAGE_MINUTE_COUNT
+    poll = site.wait_for_flows(list_flows(flow, OUTAGE_MINUTE_COUNT))
+    assert (list_codes(poll), len(site.get_flows())) == (["source_behind"], 10)
+    site.run_poll()
+    start_source(site, feed, query, **fields)
+    site.run_polls(lambda poll: not poll.errors)
+    assert site.get_flows() == list_flows(flow)
+
+
+def test_finished_windows_are_not_requested_after_a_restart(site, feed, wall_clock):
+    start_source(site, feed)
+    site.run_poll()
+    wall_clock.now += 60 * OUTAGE_MINUTE_COUNT
+    site.wait_for_flows(list_flows(start=100))
+    site.run_polls(lambda poll: poll.progress)
+    start_source(site, feed)
+    feed.requests.clear()
+    site.wait_for_flows(list_flows())
+    ends = {int(get_query(request)["until"]) for request in feed.requests} - {wall_clock.now}
+    assert all(end <= START + 60 * 105 for end in ends)
+
+
+@pytest.mark.parametrize(
+    "reply", [format_reply(status=500), format_reply('{"error": {"code": 500}}')], ids=range(2)
+)
+def test_failing_window_holds_up_no_other_and_is_requested_again(site, feed, wall_clock, reply):
+    start_source(site, feed)
+    site.run_poll()
+    wall_clock.now += 60 * OUTAGE_MINUTE_COUNT
+    feed.intercept_request = lambda x: x["since"] < START + 60 * 280 < x["until"] and reply
+    assert "source_behind" in list_codes(site.wait_for_flows({(10, "a"): 1}))
+    feed.intercept_request = lambda _: None
+    site.wait_for_flows(list_flows())
+
+
+def test_feed_that_refuses_a_past_now_is_requested_with_the_present(site, feed, wall_clock):
+    start_source(site, feed, "&nonce={{now:unix}}")
+    site.run_poll()
+    wall_clock.now += 60 * OUTAGE_MINUTE_COUNT
+    feed.intercept_request = lambda x: x["nonce"] != wall_clock.now and format_reply(status=403)
+    site.wait_for_flows(list_flows())
+
+
+def test_restore_after_a_start_requests_the_gap_since_the_backup(site, feed, wall_clock):
+    start_source(site, feed)
+    site.run_poll()
+    backup = site.copy_store()
+    wall_clock.now += 60 * OUTAGE_MINUTE_COUNT
+    site.replace_store()
+    start_source(site, feed)
+    poll = site.run_poll()
+    site.restore_store(backup)
+    assert site.store_message(site.create_message(poll)).is_conflict  # which restarts the source
+    start_source(site, feed)
+    site.wait_for_flows(list_flows())
