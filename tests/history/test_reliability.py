@@ -208,3 +208,23 @@ def test_peer_medians_equal_the_quantile_for_any_order_and_any_missing_peers():
     values = np.float32(list(product((-2, -1, 1, 2, 3, np.nan), repeat=PEER_COUNT))).T
     (expected,) = compute_quantiles(values, (0.5,))
     assert_array_equal(compute_peer_medians(values[None])[0], replace_nan(expected))
+
+
+def test_detector_that_returns_after_weeks_has_no_earlier_doubt():
+    repair_time = END + 25 * DAY_S
+    fleet = Fleet(is_faulty=True, end=repair_time + DAY_S)
+    fleet.scale_readings(2, 0.5, end=END)
+    fleet.scale_readings(2, np.nan, END, repair_time)
+    history = fleet.load_history()
+    assert np.isfinite(read_all_means(fleet, history)[fleet.times > repair_time, 2]).all()
+    assert list_suspects(history, fleet.end) == []
+
+
+def test_late_reading_keeps_the_verdicts_if_the_window_begins_in_a_doubt():
+    fleet = Fleet(is_faulty=True, end=ONSET + HOUR_S + 14 * DAY_S)
+    fleet.scale_readings(2, 0.5, end=END + 4 * HOUR_S)
+    history = fleet.load_history()
+    expected = read_all_means(fleet, history)
+    assert np.isnan(expected[(fleet.times >= END) & (fleet.times < END + HOUR_S), 2]).all()
+    history.add_readings(fleet.get_block(slice(-200, -199)))
+    assert_array_equal(read_all_means(fleet, history), expected)

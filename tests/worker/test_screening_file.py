@@ -35,7 +35,7 @@ def save_screening_file(directory):
 
 
 def read_former_file(version):
-    """Return what save_screening_file wrote in release 0.4.0, 0.5.0 or 0.6.0."""
+    """Return what save_screening_file wrote in release 0.4.0, 0.5.0, 0.6.0 or 0.7.0."""
     path = Path(__file__).with_name(f"screening-version-{version}.msgpack.gz")
     return gzip.decompress(path.read_bytes())
 
@@ -57,7 +57,7 @@ def test_file_outlasts_a_rewrite_and_a_change_of_detectors(tmp_path, monkeypatch
     assert load_masked_ids(tmp_path, detector_ids) == detector_ids
 
 
-@pytest.mark.parametrize("version", [4, 5, 6])
+@pytest.mark.parametrize("version", [4, 5, 6, 7])
 def test_former_version_is_migrated(tmp_path, version):
     (tmp_path / SCREENING_FILE).write_bytes(read_former_file(version))
     assert load_masked_ids(tmp_path) == list("abcd")

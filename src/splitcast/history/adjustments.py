@@ -82,8 +82,7 @@ def adjust_forecasts(
             # No own reading tells whether the neighbors' traffic or their unit has changed.
             lower = np.where(is_stale[:, None], np.minimum(lower, local.lower), lower)
             upper = np.where(is_stale[:, None], np.maximum(upper, local.upper), upper)
-            is_undecided = is_stale | np.isin(history.detector_ids, flags.get("undecided", []))
-            flags = flags | {"undecided": list(compress(history.detector_ids, is_undecided))}
+            flags = _add_undecided_flags(history, flags, is_stale)
     if health.is_recovering is not None:
         widening = health.is_recovering[:, None] * np.float32(RECOVERY_WIDENING)
         lower = np.maximum(lower - widening * (values - lower), 0)
@@ -98,6 +97,12 @@ def adjust_forecasts(
             continue
         bounds = _compute_bounds(followed, noise, target)
         is_open = disruption.may_have_ended | (disruption.may_be_wrong & (not is_shared))
+        # A detector that fails in an event sends zeros. An exact test of them would reveal a count.
+        may_be_dead = disruption.is_declared & is_followed[:, 0] & (followed[:, 0] == 0)
+        if may_be_dead.any():
+            may_be_dead &= ~np.isin(history.detector_ids, flags.get("closed", []))
+            flags = _add_undecided_flags(history, flags, may_be_dead)
+            is_open = is_open | may_be_dead[:, None]
         typical = _compute_typical_bounds(history, origin) if is_open.any() else np.float32(np.nan)
         values = np.where(is_followed, followed, values)
         lower = np.where(is_followed, np.fmin(bounds[0], np.where(is_open, typical, np.nan)), lower)
@@ -117,9 +122,10 @@ def adjust_forecasts(
         speed_factors = np.where(shares > 0, np.float32(1), np.float32(np.nan))
         shares = speed_factors if target == "speed" else shares
         values, upper = values * shares, upper * shares
-        if health.is_closed.any():  # the road may reopen, or its detectors may have failed together
+        # The road may reopen, or its detectors may have failed.
+        if (may_be_open := health.is_closed | health.may_be_dead).any():
             typical = np.fmax(_compute_typical_bounds(history, origin), 0)
-            upper = np.maximum(upper, typical * health.is_closed[:, None])
+            upper = np.maximum(upper, typical * may_be_open[:, None])
         lower = lower * shares * ~health.may_be_closed[:, None]
         speed = None if speed is None else speed * speed_factors
     if target == "occupancy":
@@ -133,6 +139,14 @@ def adjust_forecasts(
     estimates = Estimates(values, lower, upper, values if target == "speed" else speed)
     overridden = [name for name, item in health.disruptions.items() if item.is_site_wide]
     return Adjusted(estimates, flags, overridden, is_speed_followed)
+
+
+def _add_undecided_flags(
+    history: History, flags: dict[str, list[str]], is_added: Booleans
+) -> dict[str, list[str]]:
+    is_undecided = is_added | np.isin(history.detector_ids, flags.get("undecided", []))
+    detector_ids = list(compress(history.detector_ids, is_undecided))
+    return flags | {"undecided": detector_ids} if detector_ids else flags
 
 
 def _compute_typical_bounds(history: History, origin: int) -> Floats:

@@ -1,6 +1,7 @@
 """Checks an operator's request for an annotation, and completes it from the site's history."""
 
 import time
+from collections import defaultdict
 from collections.abc import Callable
 from datetime import UTC, datetime, timedelta
 from functools import partial
@@ -14,7 +15,7 @@ from splitcast.errors import InputError
 from splitcast.history.history import History
 from splitcast.history.site_history import SiteHistory
 from splitcast.region.local_time import parse_local_time
-from splitcast.schema.time_grid import DAY_S
+from splitcast.schema.time_grid import DAY_S, HOUR_S
 from splitcast.settings.annotations import Annotation, Kind, insert_annotations
 
 MIN_LEVEL_FRACTION = 0.9  # of the readings since a level began, that are masked
@@ -61,6 +62,7 @@ def plan_annotation(
     if request.kind == "confirmed_level":
         if end is not None:
             raise InputError("a confirmed_level has no end")
+        is_default = not detectors
         detectors = detectors or _select_unconfirmed_detectors(history, data_end)
         if not detectors:
             raise InputError(
@@ -68,6 +70,8 @@ def plan_annotation(
                 "to confirm"
             )
         groups = {start: detectors} if start else _group_by_start(history, detectors, data_end)
+        if is_default:
+            groups = _skip_failures(history, groups, data_end)
         window_start = datetime.fromtimestamp(
             max(data_end - parameters.history_days * DAY_S, 0), UTC
         )
@@ -114,16 +118,45 @@ def _parse_time(name: str, text: str | None, time_zone: str) -> datetime | None:
 
 
 def _select_unconfirmed_detectors(history: SiteHistory, end: int) -> tuple[str, ...]:
-    """Return those in a shift, or else the implausible ones, or else those outside the envelope."""
+    """Return those in a shift, or else the implausible ones, or else those outside the envelope.
+
+    A failed detector is none of them, so only a request that names it confirms its readings.
+    """
     shifted: set[str] = set()
     deviating: set[str] = set()
+    failed: set[str] = set()
     for block in history.blocks:
         health = block.get_health(end)
+        is_failed = health.find_failed_columns()
+        failed.update(compress(block.detector_ids, is_failed))
         if health.get_shift_start() is not None:
-            shifted.update(block.detector_ids)
+            shifted.update(compress(block.detector_ids, ~is_failed))
         deviating.update(compress(block.detector_ids, health.get_deviation_starts() <= end))
-    selected = shifted or {*history.get_detector_flags(end).get("implausible", ())} or deviating
+    flags = history.get_detector_flags(end)
+    implausible = {*flags.get("implausible", ())} - failed.intersection(flags.get("stuck", ()))
+    selected = shifted or implausible or deviating - failed
     return tuple(key for key in history.detector_ids if key in selected)
+
+
+def _skip_failures(
+    history: SiteHistory, groups: dict[datetime, tuple[str, ...]], end: int
+) -> dict[datetime, tuple[str, ...]]:
+    """Move a detector that was stuck or dead in the day from its start to the end of that run.
+
+    Screening has no reference on that day, and would learn such readings.
+    """
+    moved: defaultdict[datetime, list[str]] = defaultdict(list)
+    blocks = {name: block for block in history.blocks for name in block.detector_ids}
+    for start, names in groups.items():
+        timestamp = int(start.timestamp())
+        for name in names:
+            block, own_start = blocks[name], start
+            for span in block.get_suspect_spans(name, timestamp, min(timestamp + DAY_S, end)):
+                if span.cause in ("stuck", "dead") and span.end - span.start >= HOUR_S:
+                    last = block.get_suspect_spans(name, span.start, end)[0]
+                    own_start = datetime.fromtimestamp(last.end, UTC)
+            moved[own_start].append(name)
+    return {start: tuple(names) for start, names in moved.items()}
 
 
 def _group_by_start(

@@ -63,7 +63,8 @@ def compute_typical(
 ) -> Floats:
     """Return [len(end_times), D]: the usual mean of the bin that ends at each time, or NaN.
 
-    It is a weighted mean of the same local time on earlier days. Each day is first clipped to the
+    It is a weighted mean of the same local time on earlier days, since the newest confirmed level.
+    Each day is first clipped to the
     spread of the days of the same type, which bounds the influence of any one of them. It is NaN
     where a single bin has more than `max_bin_share` of the weight, or where fewer than
     `min_day_count` days of the same type have readings, unless those have a fine resolution.
@@ -75,7 +76,10 @@ def compute_typical(
     ages, radius = np.arange(len(times))[:, None], _get_smoothing_radius(history)
     distances = np.arange(-radius, radius + 1)
     offsets, kernel = grid.bin_s * distances, (radius + 1 - np.abs(distances)).astype(np.float32)
-    means = history.read_means(np.add.outer(offsets, times), quantity)  # [bin, day, T, D]
+    bin_ends = np.add.outer(offsets, times)
+    means = history.read_means(bin_ends, quantity)  # [bin, day, T, D]
+    if (level_starts := history.find_level_starts()).any():
+        means[bin_ends[..., None] <= level_starts] = np.nan
     presence = (means >= 0).astype(np.float32)
     coverage = _smooth_bins(presence, kernel)
 

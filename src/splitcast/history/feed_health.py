@@ -12,8 +12,9 @@ from splitcast.history.reports import ScreeningReport, build_report
 from splitcast.history.ring import NO_ROW
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.causes import CAUSE_NAMES, Cause, Causes
+from splitcast.history.screening.closures import UNDECIDED_ZEROS_S
 from splitcast.history.screening.occupancy import find_undecided_columns
-from splitcast.history.screening.rules import STOPPED_EVIDENCE, UNKNOWN_NOISE
+from splitcast.history.screening.rules import STOPPED_EVIDENCE, UNKNOWN_NOISE, UNUSUAL_ZERO_EVIDENCE
 from splitcast.history.screening.shifts import Shift
 from splitcast.history.screening.speeds import count_stuck_rows, find_steady_queues
 from splitcast.schema.arrays import Booleans, Floats, Integers
@@ -25,8 +26,6 @@ WARM_UP_DAYS = 1.5
 MIN_CONSTANT_ROWS = 16
 MIN_SHIFT_DURATION_S = 1800  # for which a majority that is now silent must have shown a shift
 MIN_TRAFFIC_SHARE = 1 / 3  # of a detector's low reference at the shift's level, to show it
-# After this time, an undeclared stop of one detector counts as its failure.
-UNDECIDED_ZEROS_S = 6 * HOUR_S
 # A masked reading can make a closure doubtful, but does not end its run of zeros.
 IS_STOP_CAUSE = np.isin(list(CAUSE_NAMES), (Cause.DEAD, Cause.CLOSED, Cause.EXCESS, Cause.STUCK))
 
@@ -70,13 +69,23 @@ class FeedHealth:
         is_dead = newest == Cause.DEAD
         stop_ages_s = origin - screener.state.stop_times
         self.may_be_closed: Booleans = is_stopped & (stop_ages_s < UNDECIDED_ZEROS_S)
+        # [D] Speeds of 0 that may be a failure or a closure: the first ones, and those of an event.
+        self.may_be_dead: Booleans = (newest == Cause.PLANNED) & (readings.target == "speed")
+        if self.may_be_dead.any():
+            min_evidence = STOPPED_EVIDENCE if "flow" in readings.means else UNUSUAL_ZERO_EVIDENCE
+            self.may_be_dead &= screener.state.zero_evidence >= min_evidence
+            self.may_be_dead &= (screener.state.last_values == 0) & ~is_closed
+            last_row = np.array(min(self._stop_row, screened_stop_row) - 1)
+            self.may_be_dead &= ~mark_periods(screener.periods, "closure", last_row, len(is_closed))
+            self.may_be_closed |= self.may_be_dead
         # [D] An occupancy is followed, although a fault would send the same.
         self.may_be_too_high = np.zeros_like(is_dead)
         if readings.target == "occupancy" and (reference := screener.state.reference):
             hours = np.array(run_rows[::-1][:hour_rows]) * interval_s % DAY_S // HOUR_S
             is_followed = is_present & (causes == Cause.NONE) & (newest == Cause.NONE)
             followed = np.where(is_followed, values, np.float32(np.nan))
-            self.may_be_too_high = find_undecided_columns(followed, hours, reference)
+            full_value = screener.get_full_occupancy(reference)
+            self.may_be_too_high = find_undecided_columns(followed, hours, reference, full_value)
         self._flags: dict[str, Booleans] = {
             "stale": is_present[: max(2, STALE_AFTER_S // interval_s)].sum(axis=0) == 0,
             "stuck": (newest == Cause.STUCK) | is_dead | is_constant,
@@ -176,6 +185,11 @@ class FeedHealth:
         return np.asarray(
             self.envelope.deviation_starts.min(axis=0, where=self.is_deviating, initial=NO_ROW)
         )
+
+    def find_failed_columns(self) -> Booleans:
+        """Return [D]: the detectors that are faulty by their own readings, or count nothing."""
+        state = self._readings.screener.state
+        return state.faults.is_faulty | (state.zero_evidence >= STOPPED_EVIDENCE)
 
     def get_doubt_start(self, column: int) -> int | None:
         """Return the Unix time since which the detector's readings are doubted, if they are."""

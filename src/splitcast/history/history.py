@@ -476,6 +476,10 @@ class History:
         ]
         return max(rows) * self.grid.interval_s if rows else None
 
+    def find_level_starts(self) -> Integers:
+        """Return [D]: the Unix time from which each detector's level is confirmed, or 0."""
+        return self._readings.find_level_starts()
+
     def get_screening_report(self, origin: int) -> ScreeningReport:
         """Return what screening found in the day before origin."""
         return self.get_health(origin).report

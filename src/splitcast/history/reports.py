@@ -79,7 +79,9 @@ def find_flag_start(readings: ScreenedReadings, column: int, origin: int, flag: 
         reference = readings.screener.state.reference
         if flag == "undecided" and readings.target == "occupancy" and reference:
             hours = np.arange(start, stop) * interval_s % DAY_S // HOUR_S
-            is_normal &= ~(values >= compute_undecided_limits(reference)[hours, column, None])
+            full_value = readings.screener.get_full_occupancy(reference)
+            limits = compute_undecided_limits(reference, full_value)
+            is_normal &= ~(values >= limits[hours, column, None])
         if is_normal.any():
             return (start + int(np.flatnonzero(is_normal)[-1]) + 1) * interval_s
         if (values >= 0).any():

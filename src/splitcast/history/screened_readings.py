@@ -52,7 +52,7 @@ class ScreenedReadings:
         self._hour_bins = max(1, HOUR_S // grid.bin_s)
         bin_count = self.window_rows // grid.rows_per_bin + self._hour_bins
         self.hour_means = Ring(bin_count, self._width, np.float32)  # that end with each bin
-        self.screener = Screener(grid, self.target, self._readings, nearby)
+        self.screener = Screener(grid, self.target, parameters.unit, self._readings, nearby)
         self.snapshot: Snapshot | None = None  # for the first update_means, after all write_rows
         self.has_past_change = False  # of a mean older than PAST_AGE_S; the owner resets it
         self._changed_row: int | None = None
@@ -139,6 +139,7 @@ class ScreenedReadings:
     def set_periods(self, periods: frozenset[Period]) -> None:
         for period in periods ^ self.screener.periods:
             self._invalidate_from(min(period.first_row, self.targets.latest_row))
+            self.has_past_change |= period.kind == "confirmed_level"  # it hides typical values
         self.screener.periods = periods
 
     def set_nearby(self, nearby: Integers) -> None:
@@ -261,10 +262,11 @@ class ScreenedReadings:
         if "speed" not in quantities:
             return values
         speeds = values[:, quantities.index("speed")]
-        speeds[find_empty_intervals(self._readings, span)] = np.nan
+        speeds[find_empty_intervals(self._readings, span) | (speeds == 0)] = np.nan
         if self.screener.speed_causes.read_rows(span).any():
             speed_causes, _ = self.read_speed_causes(span)
             is_visible = (speed_causes == Cause.SHIFTED) & (rows[:, None] >= self._shift_rows[1])
+            is_visible |= speed_causes == Cause.PLANNED  # the target's causes hide a past one
             speeds[(speed_causes != Cause.NONE) & ~is_visible] = np.nan
         return values
 
@@ -274,7 +276,7 @@ class ScreenedReadings:
         values = self.targets.read_rows(rows, column)
         values[rows <= self.targets.latest_row - self.window_rows] = np.nan
         if self.target == "speed":
-            values[find_empty_intervals(self._readings, rows, column)] = np.nan
+            values[find_empty_intervals(self._readings, rows, column) | (values == 0)] = np.nan
         if rows.size:
             causes = self._gather_rows(rows, lambda x: self.read_causes(x.start, x.stop, column))
             values[causes >= FIRST_SUSPECT] = np.nan
@@ -317,6 +319,13 @@ class ScreenedReadings:
             for shift in self._list_shifts(level)[:-1]:
                 is_followed |= shift.mark_columns(self._width) & (not shift.is_wrong)
         return is_followed
+
+    def find_level_starts(self) -> Integers:
+        """Return [D]: the Unix time from which each detector's level is confirmed, or 0."""
+        periods, row = self.screener.periods, self.targets.latest_row
+        return (
+            find_newest_starts(periods, "confirmed_level", row, self._width) * self.grid.interval_s
+        )
 
     def get_observed_days(self) -> Floats:
         """Return [D]: the days of usable readings in the window."""

@@ -23,6 +23,7 @@ from splitcast.errors import InputError
 from splitcast.history.history import History
 from splitcast.history.screening.snapshot import (
     add_envelopes,
+    add_faults,
     find_source_columns,
     migrate_snapshot,
 )
@@ -40,7 +41,7 @@ from splitcast.system.files import PRIVATE_MODE, replace_file
 from splitcast.system.foreground import yield_to_foreground
 
 SCREENING_FILE = "screening.msgpack"
-SCREENING_VERSION = 7  # raise it, with a migration, when a rule or the snapshot's layout changes
+SCREENING_VERSION = 8  # raise it, with a migration, when a rule or the snapshot's layout changes
 CHECKSUM_SIZE = 8
 MAGIC = b"splitcast blocks"
 ENTRY_HEADER = struct.Struct(
@@ -152,11 +153,13 @@ class ScreeningFile:
         checksum, snapshot = content[:CHECKSUM_SIZE], content[CHECKSUM_SIZE:]
         if checksum == self._compute_checksum(block, snapshot):
             return snapshot
-        if checksum == self._compute_checksum(block, snapshot, 6):
-            return add_envelopes(snapshot, block.grid)
-        if checksum in self._list_former_checksums(block, site_ids, snapshot):
-            return add_envelopes(migrate_snapshot(snapshot, site_ids), block.grid)
-        return None
+        if checksum != self._compute_checksum(block, snapshot, 7):
+            if checksum != self._compute_checksum(block, snapshot, 6):
+                if checksum not in self._list_former_checksums(block, site_ids, snapshot):
+                    return None
+                snapshot = migrate_snapshot(snapshot, site_ids)
+            snapshot = add_envelopes(snapshot, block.grid)
+        return add_faults(snapshot, block.grid.interval_s)
 
     def _compute_checksum(
         self, history: History, snapshot: bytes, version: int = SCREENING_VERSION

@@ -10,6 +10,7 @@ levels      per site: its readings relative to the reference
 shifts      per site: a step of that level, and whether it is traffic or a fault
 evidence    what the counts and the other quantities say about a shift
 speeds      per detector: empty intervals, and faults of speeds beside another target
+faults      which detectors are faulty, and so count as silent for the rules of the whole site
 closures    which runs of zeros are a closed road
 envelope    per detector: the frozen range of its hourly means, which only flags
 daily_levels  per detector: the same for its daily mean, beside those of the site

@@ -13,6 +13,7 @@ import numpy as np
 
 from splitcast.history.ring import NO_ROW, Ring
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause
+from splitcast.history.screening.faults import create_faults, mark_run_starts
 from splitcast.history.screening.reference import HOURS, Statistics
 from splitcast.history.screening.rules import STOPPED_EVIDENCE
 from splitcast.history.screening.shifts import LevelState
@@ -55,10 +56,13 @@ def find_replaced_columns(
     indices = np.where(is_learned.any(axis=0), is_learned.argmax(axis=0), -1)
     is_replaced = np.zeros(len(indices), np.bool_)
     for index in np.unique(indices[indices >= 0]):
-        rows = hours[index] * rows_per_hour + np.arange(rows_per_hour)
-        hour_causes = causes.read_rows(rows)
-        is_omitted = (hour_causes >= FIRST_SUSPECT) | (hour_causes == Cause.PLANNED)
-        hour_values = np.where(is_omitted, np.nan, readings.read_rows(rows).astype(np.float32))
+        hour = int(hours[index])
+        rows = range(hour * rows_per_hour, (hour // HOURS + 1) * HOURS * rows_per_hour)
+        day_values = readings.read_rows(rows).astype(np.float32)
+        hour_causes = mark_run_starts(day_values, causes.read_rows(rows))[:rows_per_hour]
+        is_omitted = (hour_causes >= FIRST_SUSPECT) & (hour_causes != Cause.IMPROBABLE)
+        is_omitted |= hour_causes == Cause.PLANNED
+        hour_values = np.where(is_omitted, np.nan, day_values[:rows_per_hour])
         # Only a brief shift is learned.
         variants = np.stack(
             [hour_values, np.where(hour_causes == Cause.SHIFTED, np.nan, hour_values)], 1
@@ -107,6 +111,7 @@ def rewind_carryover(carryover: Carryover, day: int, rows_per_day: int) -> Carry
         speed_level=_rewind_level(state.speed_level, row),
         repeat_evidence=np.zeros_like(state.repeat_evidence),
         closed_rows=np.full_like(state.closed_rows, NO_ROW),
+        faults=create_faults(len(state.closed_rows)),
     )
     # An envelope that was learned from later days is learned from them again.
     is_relearned = ~is_kept & (state.envelope.learning_starts >= day * DAY_S)

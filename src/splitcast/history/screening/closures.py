@@ -10,9 +10,12 @@ from splitcast.history.ring import Ring
 from splitcast.history.screening.levels import DROP_QUANTILE
 from splitcast.region.manifest import Link
 from splitcast.schema.arrays import Booleans, Floats, Integers, compute_quantiles, replace_nan
+from splitcast.schema.time_grid import HOUR_S
 
 MAX_NEARBY_DETECTORS = 16
 MAX_STOP_LAG_S = 1200
+# After this time without evidence of a closure, an undeclared stop counts as a detector's failure.
+UNDECIDED_ZEROS_S = 6 * HOUR_S
 DUE_DAYS, DUE_QUANTILE = 14, 0.2  # the quantile is a weekend's count, and ignores 3 closed days
 ZERO_WINDOW_HOURS = (0.25, 0.5, 1, 2)
 MIN_ZERO_RATE = 0.02  # since a few days cannot show a lower one
@@ -56,16 +59,18 @@ class Traffic(NamedTuple):
     stop_times: Integers  # when a stopped detector stopped, in seconds
     is_reduced: Booleans  # far below its usual level, but not stopped
     is_flowing: Booleans
-    is_stuck: Booleans
+    is_stuck: Booleans  # or failed, so that it shows nothing of its road
     is_blocked: Booleans  # its occupancy is above BLOCKED_OCCUPANCY
+    is_recent: Booleans  # it has just stopped, or its road has been closed since it did
 
 
 def find_closures(traffic: Traffic, nearby: Integers) -> Booleans:
     """Return which detectors [row, D] are on a closed road.
 
-    A stopped detector gets a vote from each nearby one that stopped with it or is reduced, and one
-    for a blocked loop. Two votes prove a closure unless most nearby detectors flow; one does if
-    none flows. A closure extends to nearby detectors that are stopped, or stuck and surrounded.
+    A stopped detector gets a vote from each nearby one that stopped with it, and one for a blocked
+    loop. After a recent stop, each reduced one votes too. Two votes prove a closure unless most
+    nearby detectors flow; one does if none flows. A closure extends to nearby detectors that are
+    stopped, or stuck and surrounded.
     """
     rows, columns = np.nonzero(traffic.is_stopped | traffic.is_stuck)
     width = len(nearby)
@@ -78,7 +83,8 @@ def find_closures(traffic: Traffic, nearby: Integers) -> Booleans:
 
     lags_s = np.abs(traffic.stop_times.take(indices) - traffic.stop_times[rows, columns, None])
     votes = count_nearby(traffic.is_stopped, is_detector & (lags_s <= MAX_STOP_LAG_S))
-    votes += count_nearby(traffic.is_reduced) + traffic.is_blocked[rows, columns]
+    votes += count_nearby(traffic.is_reduced) * traffic.is_recent[rows, columns]
+    votes += traffic.is_blocked[rows, columns]
     flowing, is_stopped = count_nearby(traffic.is_flowing), traffic.is_stopped[rows, columns]
     is_closed = np.zeros_like(traffic.is_stopped)
     is_closed[rows, columns] = is_stopped & (
@@ -108,9 +114,10 @@ def find_frequent_zeros(readings: Ring, start: int, zero_rates: Floats, hour_row
     return is_frequent
 
 
-def estimate_due_counts(flows: Ring, rows: Integers, day_rows: int) -> Floats:
+def estimate_due_counts(flows: Ring, rows: Integers, day_rows: int, is_faulty: Booleans) -> Floats:
     """Return [row, D]: the vehicles that were due where flows beside another target are 0."""
     present, previous, earlier = flows.read_rows(rows - np.arange(3)[:, None])
+    present[is_faulty] = np.nan
     is_empty = present == 0
     # Zeros at the whole site are more often a brief failure of the feed.
     is_empty[is_empty.sum(axis=1) >= DROP_QUANTILE * (present >= 0).sum(axis=1)] = False

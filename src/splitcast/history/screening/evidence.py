@@ -7,7 +7,7 @@ import numpy as np
 
 from splitcast.history.ring import Ring
 from splitcast.history.screening.causes import Cause
-from splitcast.schema.arrays import Floats, Integers, average_present, compute_quantiles
+from splitcast.schema.arrays import Booleans, Floats, Integers, average_present, compute_quantiles
 from splitcast.schema.quantities import Quantity
 from splitcast.schema.time_grid import DAY_S, HOUR_S
 
@@ -28,15 +28,15 @@ FLOW_EXPONENTS: dict[Quantity, int] = {"flow": 1, "occupancy": -1, "speed": -1}
 
 
 def find_rescaling(
-    flows: Ring, row: int, offset: float, interval_s: int, learned: Factors = ()
+    flows: Ring, row: int, offset: float, interval_s: int, learned: Factors, is_faulty: Booleans
 ) -> bool:
     """Return whether the counts of row are whole counts times a unit factor near the offset.
 
     If row has too few counts to prove it, the distinct counts of the preceding rows are added.
-    A factor in learned is normal for the feed, and proves nothing.
+    A factor in learned is normal for the feed, and proves nothing. is_faulty [D] do not count.
     """
     for factor in {*_list_unit_factors(offset, interval_s)} - {*learned}:
-        recent = flows.read_rows(range(row + 1 - MAX_PROOF_ROWS, row + 1))
+        recent = flows.read_rows(range(row + 1 - MAX_PROOF_ROWS, row + 1))[:, ~is_faulty]
         if factor < 1 and not (np.rint(recent) != recent)[recent > 0].any():
             continue  # only fractions prove a smaller unit
         counts = recent[-1][recent[-1] > 0]
@@ -123,6 +123,7 @@ def is_explained_by_others(
     row: int,
     prior_rows: range,
     offset: float,
+    is_faulty: Booleans,
 ) -> bool:
     """Return whether the other quantities have changed since prior_rows as the offset requires."""
     residual = FLOW_EXPONENTS[quantity] * offset
@@ -130,7 +131,7 @@ def is_explained_by_others(
         if other != quantity:
             values = ring.read_rows(np.array([row, *prior_rows])).astype(np.float32)
             prior = average_present(values[1:])
-            ratios = values[0] / np.where(prior > 0, prior, np.nan)
+            ratios = values[0] / np.where((prior > 0) & ~is_faulty, prior, np.nan)
             if (ratio := compute_quantiles(ratios[:, None], (0.5,))[0].item()) > 0:
                 residual += FLOW_EXPONENTS[other] * math.log(ratio)
     return abs(residual) < abs(offset) / 3

@@ -20,6 +20,7 @@ from splitcast.schema.arrays import (
     compute_quantiles,
     sum_runs,
 )
+from splitcast.schema.quantities import UNSPECIFIED_UNIT
 from splitcast.schema.time_grid import DAY_S, HOUR_S
 
 MAX_ZERO_RATE = 0.3  # of a site's occupancies; above it, most of a row may be 0 by chance
@@ -35,6 +36,7 @@ def find_queues(
     speeds: Floats,
     rows: range,
     reference: Reference,
+    full_value: int,
     nearby: Integers,
     interval_s: int,
 ) -> tuple[Booleans, Booleans]:
@@ -45,14 +47,13 @@ def find_queues(
     Either needs usual readings within MAX_DENSE_QUEUE_S, which a failed detector does not send.
     """
     age_limit = MAX_SHARED_QUEUE_S // interval_s
-    full_value = _get_full_value(reference)
     extended = occupancies.read_rows(range(rows.start - age_limit, rows.stop)) / full_value
     fractions = extended[age_limit:]
     is_queue = (fractions >= QUEUE_OCCUPANCY) & (fractions <= 1)
     if is_queue.any():
         for column in np.flatnonzero(is_queue.any(axis=0)).tolist():
             is_queue[:, column] &= _find_usual_history(
-                occupancies, rows, column, reference, interval_s
+                occupancies, rows, column, reference, full_value, interval_s
             )
         low_counts = np.cumsum(extended < QUEUE_OCCUPANCY, axis=0)
         is_recent = is_queue & (low_counts[age_limit:] > low_counts[:-age_limit])
@@ -64,7 +65,12 @@ def find_queues(
 
 
 def _find_usual_history(
-    occupancies: Ring, rows: range, column: int, reference: Reference, interval_s: int
+    occupancies: Ring,
+    rows: range,
+    column: int,
+    reference: Reference,
+    full_value: int,
+    interval_s: int,
 ) -> Booleans:
     """Return [row]: a period of USUAL_PERIOD_S with a usual mean ended within MAX_DENSE_QUEUE_S.
 
@@ -79,12 +85,14 @@ def _find_usual_history(
     is_known = 2 * np.isfinite(periods).sum(axis=1) > period_rows
     is_usual = is_known & (np.nansum(periods, axis=1) <= 0)
     if not reference.was_excessive[column]:
-        is_high = values >= QUEUE_OCCUPANCY * _get_full_value(reference)
+        is_high = values >= QUEUE_OCCUPANCY * full_value
         is_usual |= ~is_known | ~sliding_window_view(is_high, period_rows).any(axis=1)
     return np.asarray(sliding_window_view(is_usual, age_limit).any(axis=1))
 
 
-def find_undecided_columns(values: Floats, hours: Integers, reference: Reference) -> Booleans:
+def find_undecided_columns(
+    values: Floats, hours: Integers, reference: Reference, full_value: int
+) -> Booleans:
     """Return [D]: the detectors whose followed occupancies may as well be a fault.
 
     values [row, D] are those of the last hour at hours [row], newest first, and NaN unless they
@@ -92,7 +100,7 @@ def find_undecided_columns(values: Floats, hours: Integers, reference: Reference
     far above their typical values although noise has hidden the step of a shift.
     """
     is_present, typical = values >= 0, reference.typical[hours]
-    limits = compute_undecided_limits(reference)[hours]
+    limits = compute_undecided_limits(reference, full_value)[hours]
     is_undecided = (values >= limits)[is_present.argmax(axis=0), np.arange(values.shape[1])]
     is_supported = (typical > 0) & reference.is_supported[hours]
     surpluses = values - MAX_SITE_FACTOR * np.where(is_supported, typical, np.float32(np.nan))
@@ -103,16 +111,19 @@ def find_undecided_columns(values: Floats, hours: Integers, reference: Reference
     return np.asarray(is_undecided)
 
 
-def compute_undecided_limits(reference: Reference) -> Floats:
+def compute_undecided_limits(reference: Reference, full_value: int) -> Floats:
     """Return [hour, D]: the occupancy from which only find_queues may keep a reading unmasked."""
-    full_value, typical = _get_full_value(reference), reference.typical
+    typical = reference.typical
     excess = np.fmin(TOLERANCES["occupancy"].level_factor * typical, reference.ceiling)
     standstill = np.maximum(MAX_USUAL_FACTOR * typical, STANDSTILL_OCCUPANCY * full_value)
     return np.asarray(np.fmin(np.maximum(excess, QUEUE_OCCUPANCY * full_value), standstill))
 
 
-def _get_full_value(reference: Reference) -> int:
-    return 100 if (reference.high > 1).any() else 1
+def get_full_value(unit: str, reference: Reference) -> int:
+    """Return the occupancy of a standstill in the region's unit: 1 or 100."""
+    if unit == UNSPECIFIED_UNIT:
+        return 100 if (reference.high > 1).any() else 1
+    return 100 if unit == "percent" else 1
 
 
 def replace_routine_zeros(

@@ -1,7 +1,8 @@
 """Finds hours that were masked without proof, and recur: a weekend's closure, or a rush hour.
 
 Masked readings are not learned, so the reference would otherwise never expect them. A fault that
-lasts does not recur, because no usual hours lie between its days.
+lasts does not recur, because no usual hours lie between its days. Zeros that recur on several days
+of a week, while a nearby detector counts, are the dropouts of a failing detector.
 """
 
 import numpy as np
@@ -10,6 +11,7 @@ from splitcast.schema.arrays import Booleans, Floats, Integers, average_present
 
 RECURRING_DAYS = 3  # of one type, in a row
 WEEK_AGES = (7, 14)
+MAX_ZERO_DAYS = 2  # of a week, beside a counting detector: a weekend
 MIN_USUAL_HOURS = 3  # between two occurrences
 LOW_RATIO, HIGH_RATIO = 0.08, 1.5  # to the typical value
 MIN_NOISE_SAMPLES = 16  # whole hours of detectors on one day
@@ -23,6 +25,7 @@ def find_recurring_levels(
     typical: Floats,
     is_same_type: Booleans,
     ages: Integers,
+    nearby: Integers,
 ) -> tuple[Floats, Booleans]:
     """Return [hour, D]: the recurring level or NaN, and where zeros are to be expected.
 
@@ -34,6 +37,10 @@ def find_recurring_levels(
         return levels, is_empty
     seen = np.where(rejected >= 0, rejected, means)
     is_low, is_high = seen <= LOW_RATIO * typical, seen > HIGH_RATIO * np.fmax(typical, 0)
+    is_last_week = ages < WEEK_AGES[0]
+    is_counting = np.pad(means[is_last_week] > LOW_RATIO * typical, ((0, 0), (0, 0), (0, 1)))
+    is_dropout = (is_low & (rejected >= 0))[is_last_week] & is_counting[:, :, nearby].any(axis=3)
+    is_low &= is_dropout.sum(axis=0) < MAX_ZERO_DAYS  # without today
     is_traffic = _find_added_traffic(means, rejected, noise, typical, ages)[:, None, None]
     is_traffic = is_traffic | np.isnan(rejected)
     is_usual = (means > 0) & np.isnan(rejected)

@@ -87,6 +87,7 @@ def summarize_day(values: Floats, causes: Causes, speeds: Floats, ceiling: Float
     ones = np.ones(rows_per_hour, np.float32)
     # A doubted level may be real. The quantiles over the days ignore one that does not recur.
     causes = causes * (causes != Cause.IMPROBABLE)
+    is_working = (values >= 0) & (causes != Cause.DEAD)
 
     def sum_hours(terms: Floats | Booleans) -> Floats:
         totals: Floats = ones @ terms.astype(np.float32, copy=False).reshape(HOURS, len(ones), -1)
@@ -116,7 +117,9 @@ def summarize_day(values: Floats, causes: Causes, speeds: Floats, ceiling: Float
             noise=noise,
             repeat_rate=sum_hours((changes == 0) & (usable > 0))
             / sum_hours((changes >= 0) & (usable > 0)),
-            zero_rate=np.where(counts > 0, sum_hours(values == 0) / sum_hours(values >= 0), np.nan),
+            zero_rate=np.where(
+                counts > 0, sum_hours(is_working & (values == 0)) / sum_hours(is_working), np.nan
+            ),
             floor=np.where(has_floor, lowest, np.nan),
             is_excessive=np.tile(is_excessive.astype(np.float32), (HOURS, 1)),
             speed=sum_hours(np.fmax(speeds, 0)) / sum_hours(speeds >= 0),
@@ -144,6 +147,7 @@ def build_reference(
     ages: Integers,
     previous: Reference | None,
     is_reset: Booleans,
+    nearby: Integers,
     tolerances: Tolerances,
     rows_per_hour: int,
 ) -> Reference:
@@ -172,7 +176,13 @@ def build_reference(
     if not tolerances.is_count:
         typical = high.copy()  # a jam that is typical of an hour may be absent
     recurring, is_empty = find_recurring_levels(
-        days.mean, days.rejected, days.noise, replace_nan(typical, median), is_same_type, ages
+        days.mean,
+        days.rejected,
+        days.noise,
+        replace_nan(typical, median),
+        is_same_type,
+        ages,
+        nearby,
     )
     zero_rate[is_empty] = 1
     if previous is not None:

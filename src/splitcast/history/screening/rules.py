@@ -34,6 +34,7 @@ STOPPED_FRACTION = 0.08  # of the low reference: a closed road still counts a fe
 SITE_REPEAT_S = 1200  # all detectors repeat for less when longer totals are divided evenly
 SITE_REPEAT_FRACTION = 0.8
 NONCOUNT_ZERO_NATS = 5.0
+UNUSUAL_ZERO_EVIDENCE = int(NONCOUNT_ZERO_NATS * EVIDENCE_PER_NAT)  # of one that is not routine
 MIN_DIVIDED_REPEAT_RATE = 0.45  # totals that are divided in two repeat in half of the rows
 
 
@@ -108,19 +109,27 @@ class DetectorRules:
         hours: Integers,
         is_spike: Booleans,
         was_excess: Booleans,
+        is_exempt: Booleans | None,
     ) -> Booleans:
         """Return where a level is excessive: from its proof until a usual level or a step down.
 
-        previous holds the last reading before each row.
+        previous holds the last reading before each row. A reading of is_exempt is traffic, unless
+        its detector has been excessive since an earlier day.
         """
         is_excess: Booleans = values > self._ceilings[hours]
         if is_spike.any():
             is_excess |= is_spike & (values > self._jump_limits[hours])
+        if is_exempt is not None:
+            is_excess &= ~is_exempt
         columns = np.flatnonzero(is_excess.any(axis=0) | was_excess)
         if len(columns):
             values, is_set = values[:, columns], is_excess[:, columns]
             is_released = (values >= 0) & ~(values > self._release_limits[:, columns][hours])
             is_released |= values * self._tolerances.level_factor < previous[:, columns]
+            if is_exempt is not None:
+                is_released |= (is_exempt & ~self.reference.was_excessive)[:, columns] & (
+                    values >= 0
+                )
             filled = fill_forward(is_set, is_set | is_released, was_excess[columns])
             is_excess[:, columns] = filled[1:]
         return is_excess
@@ -132,6 +141,7 @@ class DetectorRules:
         hours: Integers,
         jumps: Floats,
         shares: Floats,
+        was_faulty: Booleans,
         initial: Integers,
     ) -> tuple[Booleans, Integers]:
         """Return is_stuck, and the evidence [D] that the last run of equal values is no chance.
@@ -146,7 +156,8 @@ class DetectorRules:
         # Smaller values repeat more often.
         discounts = (np.log(shares) * EVIDENCE_PER_NAT).astype(np.int32)
         terms = np.maximum(self._repeat_evidence[hours] + discounts, 0) * is_repeat
-        is_shared = is_repeat.sum(axis=1) > SITE_REPEAT_FRACTION * (values > 0).sum(axis=1)
+        repeat_counts, counts = ((x & ~was_faulty).sum(axis=1) for x in (is_repeat, values > 0))
+        is_shared = repeat_counts > SITE_REPEAT_FRACTION * counts
         terms[is_shared] = np.minimum(terms[is_shared], self._site_repeat_evidence)
         terms += jump_evidence.astype(np.int32) * is_start
         evidence = sum_runs(terms, is_start, initial)

@@ -22,6 +22,8 @@ from splitcast.history.screening.carryover import (
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
 from splitcast.history.screening.closures import (
     BLOCKED_OCCUPANCY,
+    MAX_STOP_LAG_S,
+    UNDECIDED_ZEROS_S,
     Traffic,
     estimate_due_counts,
     find_closures,
@@ -30,7 +32,8 @@ from splitcast.history.screening.closures import (
 from splitcast.history.screening.daily_levels import check_daily_levels, compute_daily_levels
 from splitcast.history.screening.envelope import Envelope, EnvelopeChecker
 from splitcast.history.screening.evidence import find_learned_factors
-from splitcast.history.screening.occupancy import find_queues, replace_routine_zeros
+from splitcast.history.screening.faults import Faults, extend_faults, mark_run_starts
+from splitcast.history.screening.occupancy import find_queues, get_full_value, replace_routine_zeros
 from splitcast.history.screening.reference import (
     HOURS,
     MAX_SHIFT_HOURS,
@@ -51,11 +54,29 @@ from splitcast.history.screening.rules import (
     STOPPED_EVIDENCE,
     DetectorRules,
 )
-from splitcast.history.screening.shifts import LevelState, ShiftFinder, ShiftInputs, ShiftMasks
+from splitcast.history.screening.shifts import (
+    MAX_GAP_S,
+    LevelState,
+    ShiftFinder,
+    ShiftInputs,
+    ShiftMasks,
+)
 from splitcast.history.screening.snapshot import Day, Snapshot
-from splitcast.history.screening.speeds import find_empty_intervals, find_speed_faults
+from splitcast.history.screening.speeds import (
+    find_empty_intervals,
+    find_speed_faults,
+    find_stuck_speeds,
+)
 from splitcast.history.screening.state import ScreeningState, create_empty_state
-from splitcast.schema.arrays import Booleans, Floats, Integers, compute_quantiles, fill_forward
+from splitcast.schema.arrays import (
+    Booleans,
+    Floats,
+    Integers,
+    accumulate_rows,
+    compute_quantiles,
+    fill_forward,
+    mask_values,
+)
 from splitcast.schema.quantities import Quantity
 from splitcast.schema.time_grid import DAY_S, HOUR_S, SATURDAY, TimeGrid
 from splitcast.system.foreground import yield_to_foreground
@@ -80,6 +101,7 @@ class Screener:
         self,
         grid: TimeGrid,
         target: Quantity,
+        unit: str,
         readings: Mapping[Quantity, Ring],
         nearby: Integers,
     ) -> None:
@@ -90,7 +112,7 @@ class Screener:
         self.causes = Ring(self._targets.capacity, width, np.uint8, int(Cause.NONE))
         # Of speeds beside another target. It has one column until there are any.
         self.speed_causes = Ring(self._targets.capacity, 1, np.uint8, int(Cause.NONE))
-        self._target = target
+        self._target, self._unit = target, unit
         self._target_shifts = ShiftFinder(target, readings, grid.interval_s)
         self._speed_shifts = ShiftFinder("speed", readings, grid.interval_s)
         self._target_checker = EnvelopeChecker(grid, target, 0)
@@ -219,6 +241,10 @@ class Screener:
         first_day = row // self._rows_per_day
         return Carryover(row, state, {x: y for x, y in self._summaries.items() if x < first_day})
 
+    def get_full_occupancy(self, reference: Reference) -> int:
+        """Return the occupancy of a standstill. Beside another target, occupancy is a fraction."""
+        return get_full_value(self._unit, reference) if self._target == "occupancy" else 1
+
     def _set_carryover(self, carryover: Carryover | None) -> None:
         """Discard all other results. The next screen_from must cover every row."""
         self._checkpoints = {carryover.row: carryover.state} if carryover else {}
@@ -266,13 +292,15 @@ class Screener:
         return shift is not None and shift.is_unit_sized and shift.get_offset() < 0
 
     def _summarize_rows(self, rows: Integers, ceiling: Floats, has_lasting_drop: bool) -> Floats:
-        values, causes = self._targets.read_rows(rows), self.causes.read_rows(rows)
+        values = self._targets.read_rows(rows)
+        causes = mark_run_starts(values, self.causes.read_rows(rows))
         if has_lasting_drop:  # the day would become the whole reference as the others expire
             causes[causes == Cause.SHIFTED] = Cause.PLANNED
         speeds = np.full_like(values, np.nan)
         if self._has_speeds():
-            is_learned = self.speed_causes.read_rows(rows) == Cause.NONE
-            np.copyto(speeds, self._readings["speed"].read_rows(rows), where=is_learned)
+            sent = self._readings["speed"].read_rows(rows)
+            is_learned = mark_run_starts(sent, self.speed_causes.read_rows(rows)) == Cause.NONE
+            np.copyto(speeds, sent, where=is_learned)
         return summarize_day(values, causes, speeds, ceiling)
 
     def _begin_rows(
@@ -285,7 +313,7 @@ class Screener:
         if is_reset.any():
             # A shift may begin with this row, which the other detectors alone may not show.
             unconfirmed = self._screen_rows(row, row + 1, self._begin_rows(row, state, []))
-            is_settled = is_reset | np.isnan(unconfirmed.last_values)
+            is_settled = is_reset | np.isnan(unconfirmed.last_values) | unconfirmed.faults.is_faulty
             level = speed_level = LevelState()
             if not is_settled.all():
                 level = _confirm_columns(state.level, unconfirmed.level, is_reset)
@@ -297,6 +325,7 @@ class Screener:
                 is_excess=state.is_excess & ~is_reset,
                 zero_evidence=state.zero_evidence * ~is_reset,
                 envelope=state.envelope.clear_columns(is_reset),
+                faults=state.faults.clear_columns(is_reset),
                 doubts=state.doubts and state.doubts.clear_columns(is_reset),
             )
         elif state.reference is not None and row % self._rows_per_day:
@@ -309,6 +338,7 @@ class Screener:
             ages,
             state.reference,
             is_reset,
+            self.nearby,
             self._tolerances,
             self._rows_per_day // HOURS,
         )
@@ -410,7 +440,27 @@ class Screener:
         return state if envelope is state.envelope else replace(state, envelope=envelope)
 
     def _screen_rows(self, start: int, stop: int, state: ScreeningState) -> ScreeningState:
+        """The rules need the detectors that are faulty before each row, which is their own result.
+
+        So they run until that is stable, which takes a second pass if a fault begins or ends.
+        """
+        initial = np.array([state.faults.is_faulty, state.faults.is_speed_stuck])
+        assumed = initial[:, None].repeat(stop - start, axis=1)
+        while True:
+            found, result = self._apply_rules(start, stop, state, assumed)
+            if np.array_equal(found, assumed):
+                return result
+            assumed = found
+
+    def _apply_rules(
+        self, start: int, stop: int, state: ScreeningState, assumed: Booleans
+    ) -> tuple[Booleans, ScreeningState]:
+        """Return the faults that are found with the assumed ones, and the state after the rows.
+
+        Both are [2, row, D]: the detector is faulty before the row, and its speed is stuck.
+        """
         assert state.reference is not None
+        was_faulty = assumed[0]
         if self._rules is None or self._rules.reference is not state.reference:
             self._rules = DetectorRules(state.reference, self._tolerances, self._grid.interval_s)
         rules, rows = self._rules, np.arange(start - RECENT_ROWS, stop)
@@ -429,9 +479,15 @@ class Screener:
         fractional_hours = self._convert_to_hours(rows)
         hours, is_present = fractional_hours.astype(np.int64), values >= 0
         typical = interpolate_typical(state.reference, fractional_hours, self._tolerances.is_count)
+        is_speed_stuck, faults = self._find_speed_faults(range(start, stop), assumed, state)
         shifts, level, speed_level = self._find_shifts(
-            range(start, stop), values, typical, is_event, state
+            range(start, stop), values, typical, is_event, assumed, state
         )
+        if is_planned is not None and is_event is not None and self._has_speeds():
+            speed_causes = self.speed_causes.read_rows(range(start, stop))
+            is_declared = is_event | is_planned[RECENT_ROWS:]
+            speed_causes[is_declared & (speed_causes < FIRST_SUSPECT)] = Cause.PLANNED
+            self.speed_causes.write_rows(range(start, stop), speed_causes)
 
         # Each detector is judged against the traffic that the site has now.
         typical *= shifts.factors
@@ -439,23 +495,24 @@ class Screener:
         is_spike, is_code, jumps = rules.find_spikes(extended, hours, typical)
         if shifts.is_shifted.any():
             is_spike &= is_code | ~(shifts.is_shifted & (values < 2 * typical))
-        judged = values
+        judged, is_exempt = values, None
         if is_event is not None:
             shares[is_event] = EVENT_SHARE
             limit = EVENT_CEILING_FACTOR * np.fmax.reduce(state.reference.ceiling)
             is_exempt = is_event & ~(is_code | (values > limit))
             is_spike &= ~is_exempt
-            judged = values * ~is_exempt
         filled = fill_forward(values, is_present, state.last_values)
         is_stuck, repeat_evidence = rules.sum_repeat_evidence(
-            values, filled[:-1], hours, jumps, shares, state.repeat_evidence
+            values, filled[:-1], hours, jumps, shares, was_faulty, state.repeat_evidence
         )
         if self._target == "occupancy":
             is_queue, is_standstill = self._find_queues(range(start, stop), state.reference)
             is_spike &= ~is_queue
             is_stuck &= ~is_standstill
             judged = judged * ~is_queue
-        is_excess = rules.find_excess(judged, filled[:-1], hours, is_spike, state.is_excess)
+        is_excess = rules.find_excess(
+            judged, filled[:-1], hours, is_spike, state.is_excess, is_exempt
+        )
         causes: Causes = np.zeros(values.shape, np.uint8)
         causes[is_spike] = Cause.SPIKE
         causes[is_excess] = Cause.EXCESS
@@ -464,43 +521,59 @@ class Screener:
         # is still a zero, and any other reading is traffic.
         is_ignored = is_masked = (causes != Cause.NONE) & (values > 0)
         if shifts.is_wrong.any():
-            causes[shifts.is_wrong & is_present] = Cause.WRONG_SCALE
-            is_masked = is_masked | (shifts.is_wrong & ((values > 0) | shifts.is_drop))
-            is_ignored = np.where(shifts.is_wrong, shifts.is_drop | is_code, is_ignored)
+            is_wrong = shifts.is_wrong & ~(was_faulty & (values == filled[:-1]))
+            causes[is_wrong & is_present] = Cause.WRONG_SCALE
+            is_masked = is_masked | (is_wrong & ((values > 0) | shifts.is_drop))
+            is_ignored = np.where(is_wrong, shifts.is_drop | is_code, is_ignored)
         trusted = np.where(is_ignored, np.float32(np.nan), values)
         if is_empty is not None:
             trusted[is_empty], causes[is_empty] = 0, Cause.PLANNED
             is_present |= is_empty
+            causes[(values == 0) & (causes == Cause.NONE)] = Cause.PLANNED
         if is_planned is not None:  # traffic ends a run of zeros, but declared zeros prove nothing
             sent = self._targets.read_rows(range(start, stop))
             np.copyto(trusted, sent, where=is_planned[RECENT_ROWS:] & (sent > 0))
         if self._tolerances.is_count:
             due_counts = np.minimum(typical, filled[:-1])
         elif flows := self._readings.get("flow"):
-            due_counts = estimate_due_counts(flows, rows, self._rows_per_day)
+            due_counts = estimate_due_counts(flows, rows, self._rows_per_day, was_faulty)
         else:
             due_counts = np.zeros_like(values)
         is_stopped, zero_evidence = rules.sum_zero_evidence(
             trusted, due_counts, hours, shares, state.zero_evidence
         )
         closed_rows, stop_times = self._empty_state.closed_rows, state.stop_times
+        is_failed = is_stopped
         if is_stopped.any():
+            times = rows[:, None] * self._grid.interval_s
             was_stopped = np.vstack([state.zero_evidence >= STOPPED_EVIDENCE, is_stopped[:-1]])
-            onset_times = (is_stopped & ~was_stopped) * rows[:, None] * self._grid.interval_s
+            onset_times = (is_stopped & ~was_stopped) * times
             all_stop_times = np.maximum(np.maximum.accumulate(onset_times), stop_times)
             stop_times = all_stop_times[-1].copy()
-            is_low = trusted < state.reference.low[hours] * shares / 2
+            is_low = trusted < np.minimum(state.reference.low[hours] * shares, typical) / 2
             is_reduced = ~is_stopped & (trusted > 0) & is_low
             if is_planned is not None:
                 is_reduced |= is_planned[RECENT_ROWS:] & ~is_stopped
             is_flowing = (filled[1:] > 0) & ~(is_stopped | is_reduced | is_stuck)
             is_blocked = np.zeros_like(is_stopped)
             if occupancies := self._readings.get("occupancy"):
-                is_blocked = occupancies.read_rows(rows) >= BLOCKED_OCCUPANCY
+                is_blocked = occupancies.read_rows(
+                    rows
+                ) >= BLOCKED_OCCUPANCY * self.get_full_occupancy(state.reference)
+            is_recent = times - all_stop_times <= max(MAX_STOP_LAG_S, self._grid.interval_s)
             traffic = Traffic(
-                is_stopped, all_stop_times, is_reduced, is_flowing, is_stuck, is_blocked
+                is_stopped,
+                all_stop_times,
+                is_reduced,
+                is_flowing,
+                is_stuck | (is_excess & was_faulty),
+                is_blocked,
+                is_recent,
             )
-            is_closed = find_closures(traffic, self.nearby)
+            is_closed, is_expired, closed_times = self._find_closures(
+                rows, traffic, faults.closed_times
+            )
+            faults = faults._replace(closed_times=closed_times)
             if is_closed.any():
                 high_counts = self._count_high_readings(start, causes, all_stop_times)
                 is_traffic = high_counts >= MIN_TRAFFIC_READINGS
@@ -513,7 +586,12 @@ class Screener:
             if is_planned is not None:  # a declared closure replaces a detected one while it lasts
                 is_closed &= ~is_planned[RECENT_ROWS:]
             causes[is_stopped & (trusted == 0)] = Cause.DEAD
-            causes[is_closed & ~is_masked] = Cause.CLOSED
+            causes[is_closed & ~(is_masked | is_expired)] = Cause.CLOSED
+            is_failed = is_stopped & (is_expired | ~is_closed)
+            if is_event is not None:  # it explains only a stop that is not older than itself
+                is_explained = is_event & is_stopped & (is_recent | ~was_faulty)
+                causes[is_explained & (causes == Cause.DEAD)] = Cause.PLANNED
+                is_failed &= ~is_explained
             closed_rows = np.where(
                 is_closed.all(axis=0),
                 np.minimum(state.closed_rows, start),
@@ -521,7 +599,7 @@ class Screener:
             )
             closed_rows[~is_closed[-1]] = NO_ROW
         if is_event is not None:
-            causes[is_event & ((causes < FIRST_SUSPECT) | (causes == Cause.DEAD))] = Cause.PLANNED
+            causes[is_event & (causes < FIRST_SUSPECT)] = Cause.PLANNED
         if shifts.is_shifted.any():
             causes[shifts.is_shifted & (causes == Cause.NONE)] = Cause.SHIFTED
         causes *= is_present
@@ -529,7 +607,11 @@ class Screener:
             causes[is_planned[RECENT_ROWS:]] = Cause.PLANNED
         self.causes.write_rows(range(start, stop), causes)
         is_usable = is_present & (causes < FIRST_SUSPECT)
-        return ScreeningState(
+        is_proven = (causes == Cause.STUCK) | (causes == Cause.DEAD)
+        # A new excess may be the start of a wrong unit of the whole site.
+        is_proven |= (causes == Cause.EXCESS) & state.reference.was_excessive
+        is_faulty = extend_faults(is_proven, is_stuck | is_failed | is_excess, faults.is_faulty)
+        return np.array([is_faulty[:-1], is_speed_stuck[:-1]]), ScreeningState(
             reference=state.reference,
             level=level,
             speed_level=speed_level,
@@ -542,9 +624,71 @@ class Screener:
             usable_counts=state.usable_counts + is_usable.sum(axis=0, dtype=np.int32),
             usable_totals=state.usable_totals + (np.fmax(values, 0) * is_usable).sum(axis=0),
             envelope=state.envelope,
+            faults=faults._replace(is_faulty=is_faulty[-1].copy()),
             learned_factors=state.learned_factors,
             doubts=state.doubts,
         )
+
+    def _find_closures(
+        self, rows: Integers, traffic: Traffic, closed_times: Integers
+    ) -> tuple[Booleans, Booleans, Integers]:
+        """Return the closed detectors, the stops that have expired, and closed_times after rows.
+
+        A stop expires after UNDECIDED_ZEROS_S without a closure. It is then the detector's failure,
+        which neither gives nor gets a vote. Both results depend on earlier rows of each other.
+        """
+        times, is_stopped = rows[:, None] * self._grid.interval_s, traffic.is_stopped
+
+        def classify_stops(previous_times: Integers) -> Booleans:
+            is_expired = times - np.maximum(traffic.stop_times, previous_times) >= UNDECIDED_ZEROS_S
+            return np.array([is_expired, previous_times >= traffic.stop_times]) & is_stopped
+
+        assumed = classify_stops(closed_times)
+        if np.array_equal(assumed[0], is_stopped):
+            return np.zeros_like(is_stopped), is_stopped, closed_times
+        gap_rows = MAX_GAP_S // self._grid.interval_s + 1
+        is_present = self._targets.read_rows(range(rows[0] - gap_rows, rows[-1] + 1)) >= 0
+        counts = accumulate_rows(np.add, is_present.astype(np.int32))
+        is_flowing = (
+            traffic.is_flowing & ~traffic.is_stuck & (counts[gap_rows:] > counts[:-gap_rows])
+        )
+        while True:
+            is_expired, was_closed = assumed
+            current = traffic._replace(
+                is_stopped=is_stopped & ~is_expired,
+                is_flowing=is_flowing,
+                is_stuck=traffic.is_stuck | is_expired,
+                is_recent=traffic.is_recent | was_closed,
+            )
+            is_closed = find_closures(current, self.nearby)
+            all_times = np.concatenate(
+                [closed_times[None], (is_closed & current.is_stopped) * times]
+            )
+            all_times = accumulate_rows(np.maximum, all_times)
+            if np.array_equal(found := classify_stops(all_times[:-1]), assumed):
+                return is_closed, is_expired, all_times[-1].copy()
+            assumed = found
+
+    def _find_speed_faults(
+        self, rows: range, was_faulty: Booleans, state: ScreeningState
+    ) -> tuple[Booleans, Faults]:
+        """Write speed_causes without those of shifts, and return find_stuck_speeds."""
+        if not self._has_speeds():
+            return np.zeros((1 + len(rows), self._width), np.bool_), state.faults
+        assert state.reference is not None
+        readings, free_speeds = self._readings, state.reference.free_speed
+        interval_s, is_faulty = self._grid.interval_s, was_faulty[0] | was_faulty[1]
+        causes = find_speed_faults(
+            readings, self._target, rows, free_speeds, self.nearby, is_faulty, interval_s
+        )
+        is_stuck, faults = find_stuck_speeds(
+            readings, rows, causes == Cause.STUCK, free_speeds, state.faults, interval_s
+        )
+        if is_stuck.any():
+            is_sent = readings["speed"].read_rows(rows) >= 0
+            causes[is_stuck[1:] & is_sent & (causes == Cause.NONE)] = Cause.STUCK
+        self.speed_causes.write_rows(rows, causes)
+        return is_stuck, faults
 
     def _find_queues(self, rows: range, reference: Reference) -> tuple[Booleans, Booleans]:
         """Return find_queues of rows. Call it after _find_shifts, which screens the speeds."""
@@ -553,7 +697,13 @@ class Screener:
             is_usable = self.speed_causes.read_rows(rows) < FIRST_SUSPECT
             np.copyto(speeds, self._readings["speed"].read_rows(rows), where=is_usable)
         return find_queues(
-            self._targets, speeds, rows, reference, self.nearby, self._grid.interval_s
+            self._targets,
+            speeds,
+            rows,
+            reference,
+            self.get_full_occupancy(reference),
+            self.nearby,
+            self._grid.interval_s,
         )
 
     def _count_high_readings(self, start: int, causes: Causes, stop_times: Integers) -> Integers:
@@ -579,9 +729,10 @@ class Screener:
         values: Floats,
         typical: Floats,
         is_event: Booleans | None,
+        was_faulty: Booleans,
         state: ScreeningState,
     ) -> tuple[ShiftMasks, LevelState, LevelState]:
-        """Return the target's shifts, and the levels after rows. Writes speed_causes."""
+        """Return the target's shifts, and the levels after rows. Adds to speed_causes."""
         assert state.reference is not None
         start, is_declared = rows.start, [False] * len(rows)
         if is_event is not None:
@@ -598,9 +749,10 @@ class Screener:
             values, typical = self._read_targets(reference, rows)
         inputs = ShiftInputs(
             rows,
-            values,
+            mask_values(values.copy(), was_faulty[0]),
             typical,
             partial(self._read_targets, reference),
+            was_faulty[0],
             state.last_values,
             self._rules.highest,
             self._rules.is_site_supported[hours],
@@ -610,24 +762,19 @@ class Screener:
         if self._has_speeds():
             speeds, free_speeds = self._read_free_speeds(reference, rows)
             speed_inputs = inputs._replace(
-                values=speeds,
+                values=mask_values(speeds, is_faulty := was_faulty[0] | was_faulty[1]),
+                is_faulty=is_faulty,
                 typical=free_speeds,
                 read_rows=partial(self._read_free_speeds, reference),
                 highest=reference.free_speed[0],
                 is_supported=np.ones(len(rows), np.bool_),
             )
             shifts, speed_level = self._speed_shifts.find_shifts(speed_inputs, speed_level)
-            causes = find_speed_faults(
-                self._readings,
-                self._target,
-                rows,
-                reference.free_speed,
-                self.nearby,
-                self._grid.interval_s,
-            )
-            causes[shifts.is_shifted & (causes == Cause.NONE)] = Cause.SHIFTED
-            np.copyto(causes, Cause.WRONG_SCALE, where=shifts.is_wrong)
-            self.speed_causes.write_rows(rows, causes)
+            if shifts.is_shifted.any() or shifts.is_wrong.any():
+                causes = self.speed_causes.read_rows(rows)
+                causes[shifts.is_shifted & (causes == Cause.NONE)] = Cause.SHIFTED
+                np.copyto(causes, Cause.WRONG_SCALE, where=shifts.is_wrong)
+                self.speed_causes.write_rows(rows, causes)
         shifts, level = self._target_shifts.find_shifts(inputs, state.level)
         return shifts, level, speed_level
 

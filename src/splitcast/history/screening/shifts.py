@@ -114,14 +114,18 @@ class ShiftInputs(NamedTuple):
     """Consecutive rows of one quantity, and what is known about them."""
 
     rows: range
-    values: Floats  # [row, D]
+    values: Floats  # [row, D] NaN where is_faulty
     typical: Floats  # [row, D]
     read_rows: Callable[[range], tuple[Floats, Floats]]  # returns those two for earlier rows
+    is_faulty: Booleans  # [row, D] such a detector counts as silent, also in the earlier rows
     last_values: Floats  # [D] before rows, however old
     highest: Floats  # [D] the highest usual value of any hour
     is_supported: Booleans  # [row] by enough earlier days, at most detectors
     is_declared: list[bool]  # [row]
     is_confirmed: bool  # an operator has vouched for the site's readings
+
+    def get_faulty_columns(self, row: int) -> Booleans:
+        return np.asarray(self.is_faulty[row - self.rows.start])
 
 
 class ShiftMasks(NamedTuple):
@@ -230,7 +234,7 @@ class ShiftFinder:
             if is_sample[index]:
                 fields: list[Any] = [column.item(index) for column in samples]
                 state = self._observe_sample(state, _Sample(inputs, row, *fields))
-            elif self._has_ended_without_level(state, row, inputs.values[index]):
+            elif self._has_ended_without_level(state, inputs, row):
                 state = LevelState()
             if shift := state.shift:
                 if reading_counts[index]:
@@ -256,15 +260,19 @@ class ShiftFinder:
         if not is_partial.any():
             return samples
         for index in (is_partial & (np.abs(samples.levels) > self._steps[1])).nonzero()[0].tolist():
-            is_partial[index] = not self._is_rescaled(rows[index], samples.levels.item(index))
+            is_partial[index] = not self._is_rescaled(
+                inputs, rows[index], samples.levels.item(index)
+            )
         age_limit = -(-MAX_READING_AGE_S // self._interval_s)
         gap_rows = MAX_GAP_S // self._interval_s + 1
         earlier_values, earlier_typical = inputs.read_rows(range(rows.start - gap_rows, rows.stop))
         totals = np.cumsum(earlier_values >= 0, axis=0, dtype=np.int32)
-        is_silent = is_partial[:, None] & (totals[gap_rows:] == totals[:-gap_rows])
+        is_silent = is_partial[:, None] & (
+            (totals[gap_rows:] == totals[:-gap_rows]) | inputs.is_faulty
+        )
         values, typical = values.copy(), np.where(is_silent, np.float32(np.nan), typical)
         is_late = totals[gap_rows - 1 : -1] > totals[gap_rows - 1 - age_limit : -1 - age_limit]
-        indices, columns = np.nonzero(is_late & is_partial[:, None] & np.isnan(values))
+        indices, columns = np.nonzero(is_late & is_partial[:, None] & np.isnan(values) & ~is_silent)
         # [late cell, age] The rows before each, newest first.
         sources = indices[:, None] + (gap_rows - 1 - np.arange(age_limit))
         ages = (earlier_values[sources, columns[:, None]] >= 0).argmax(axis=1)
@@ -296,7 +304,7 @@ class ShiftFinder:
             shift
             and shift.is_rescaled
             and sample.has_reference != state.has_reference
-            and self._is_rescaled(sample.row, offset := shift.get_offset())
+            and self._is_rescaled(sample.inputs, sample.row, offset := shift.get_offset())
         ):
             # The proof needs no reference, but the level is now measured from another one.
             total = sample.level * shift.row_count
@@ -401,7 +409,9 @@ class ShiftFinder:
         # Noise hides the step of a few vehicles, but not their common factor.
         is_high &= sample.has_reference and level > baseline + self._steps[1]
         is_low = sample.has_reference and level < baseline - self._steps[0]
-        is_rescaled = (is_high or is_low) and self._is_rescaled(sample.row, level - baseline)
+        is_rescaled = (is_high or is_low) and self._is_rescaled(
+            sample.inputs, sample.row, level - baseline
+        )
         if is_rescaled and (is_high or self._had_whole_counts(sample)):
             return Shift(sample.row, baseline, is_rescaled=True)
         return None
@@ -422,10 +432,15 @@ class ShiftFinder:
         elif row_count <= 3 and abs(shift.get_offset()) > 0.8 * unit_step:  # it fell short by noise
             is_unit_sized |= abs(mean_offset) - prior_offset >= unit_step
         if row_count <= EXAMINED_ROWS and not is_rescaled:
-            is_rescaled = self._is_rescaled(sample.row, offset)
+            is_rescaled = self._is_rescaled(sample.inputs, sample.row, offset)
             is_rescaled &= offset > 0 or shift.had_whole_counts
             is_explained = is_explained_by_others(
-                self._readings, self._quantity, sample.row, self._find_prior_rows(first_row), offset
+                self._readings,
+                self._quantity,
+                sample.row,
+                self._find_prior_rows(first_row),
+                offset,
+                sample.inputs.get_faulty_columns(sample.row),
             )
             votes += 1 if is_explained else -1
         is_supported = shift.is_supported
@@ -494,7 +509,9 @@ class ShiftFinder:
             return self._has_speed_unit_ended(state.row, sample, has_ended)
         # Totals that are divided evenly have the fractions of a smaller unit, at a normal level.
         is_proven = has_ended and shift.is_rescaled and (is_rise or offset > size / 2)
-        return has_ended and not (is_proven and self._is_rescaled(sample.row, sign * size))
+        return has_ended and not (
+            is_proven and self._is_rescaled(sample.inputs, sample.row, sign * size)
+        )
 
     def _has_speed_unit_ended(self, previous_row: int, sample: _Sample, is_lower: bool) -> bool:
         """Return whether a wrong rise of speed ends. is_lower: the site's level suggests so.
@@ -523,28 +540,33 @@ class ShiftFinder:
         row_count = max(FREE_FLOW_S // self._interval_s, 2)
         speeds, _ = sample.inputs.read_rows(range(sample.row + 1 - row_count, sample.row + 1))
         highest = np.where(sample.inputs.highest > 0, sample.inputs.highest, np.nan)
+        highest[sample.inputs.get_faulty_columns(sample.row)] = np.nan
         (ratios,) = compute_quantiles((speeds / highest).T, (FAST_QUANTILE,))
         ratios = ratios[ratios > 0]
         is_free_flow = np.abs(ratios - 1) < MAX_FREE_FLOW_DEVIATION
         return bool(2 * len(ratios) > row_count and is_free_flow.all())
 
-    def _has_ended_without_level(self, state: LevelState, row: int, values: Floats) -> bool:
-        """Return whether a shift ends at values [D], which are too few or too small for a level."""
+    def _has_ended_without_level(self, state: LevelState, inputs: ShiftInputs, row: int) -> bool:
+        """Return whether a shift ends at row, whose values are too few or small for a level."""
+        values = inputs.values[row - inputs.rows.start]
         if (shift := state.shift) is None or not len(values := values[values > 0]):
             return False
         offset = shift.get_offset()
         if shift.is_rescaled and refutes_rescaling(values, offset, self._interval_s):
             return True
         is_expired = (row - state.row) * self._interval_s > MAX_UNMEASURED_S
-        return is_expired and not (shift.is_rescaled and self._is_rescaled(row, offset))
+        return is_expired and not (shift.is_rescaled and self._is_rescaled(inputs, row, offset))
 
-    def _is_rescaled(self, row: int, offset: float) -> bool:
+    def _is_rescaled(self, inputs: ShiftInputs, row: int, offset: float) -> bool:
         flows, learned = self._readings[self._quantity], self.learned_factors
-        return self._is_count and find_rescaling(flows, row, offset, self._interval_s, learned)
+        return self._is_count and find_rescaling(
+            flows, row, offset, self._interval_s, learned, inputs.get_faulty_columns(row)
+        )
 
     def _had_whole_counts(self, sample: _Sample) -> bool:
         """Return whether the counts before a step at sample, or before a gap, were integers."""
         counts = self._readings[self._quantity].read_rows(self._find_prior_rows(sample.row))
+        counts[:, sample.inputs.get_faulty_columns(sample.row)] = np.nan
         if not (counts > 0).any():
             values = sample.inputs.values[: sample.row_index]
             counts = fill_forward(values, values >= 0, sample.inputs.last_values)[-1]

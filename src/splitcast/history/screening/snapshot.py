@@ -16,6 +16,7 @@ from splitcast.history.ring import NO_ROW
 from splitcast.history.screening.carryover import MEAN_FIELD, SPEED_FIELD
 from splitcast.history.screening.causes import Cause, Causes
 from splitcast.history.screening.envelope import MIN_DAY_COUNT, create_envelope
+from splitcast.history.screening.faults import create_faults
 from splitcast.history.screening.reference import Statistics
 from splitcast.history.screening.shifts import LevelState, Shift
 from splitcast.history.screening.state import ScreeningState, select_state_columns
@@ -123,6 +124,19 @@ def add_envelopes(content: bytes, grid: TimeGrid) -> bytes:
             envelope = envelope._replace(deviation_ends=is_mature * row * grid.interval_s)
         summaries = {x: y for x, y in summaries.items() if x >= row * grid.interval_s // DAY_S - 1}
         state["envelope"] = envelope
+    for day in snapshot["days"].values():
+        day["checksum"] = 0
+    return encode_snapshot(snapshot)
+
+
+def add_faults(content: bytes, interval_s: int) -> bytes:
+    """Convert a snapshot of version 7, whose days are screened again."""
+    snapshot = msgspec.msgpack.decode(content)
+    faults = create_faults(len(snapshot["detector_ids"]))
+    for row, state in snapshot["checkpoints"].items():
+        dtype, _, data = state["closed_rows"]
+        is_closed = np.frombuffer(data, dtype) != NO_ROW
+        state["faults"] = faults._replace(closed_times=is_closed * (row - 1) * interval_s)
     for day in snapshot["days"].values():
         day["checksum"] = 0
     return encode_snapshot(snapshot)

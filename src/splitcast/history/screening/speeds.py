@@ -8,12 +8,14 @@ from numpy.lib.stride_tricks import sliding_window_view
 from splitcast.history.congestion import CONGESTED_RATIO
 from splitcast.history.ring import Ring
 from splitcast.history.screening.causes import Cause, Causes
+from splitcast.history.screening.faults import Faults, extend_faults
 from splitcast.schema.arrays import (
     Booleans,
     Floats,
     Integers,
     accumulate_rows,
     compute_quantiles,
+    fill_forward,
     sum_runs,
 )
 from splitcast.schema.quantities import Quantity
@@ -23,6 +25,7 @@ MAX_SPEED_FACTOR = 1.5  # times the highest free-flow speed of the site
 MAX_CONSTANT_DEVIATION = 0.2  # from the free-flow speed; many sensors rest near it
 QUEUE_OCCUPANCY = 0.2  # as a fraction
 MIN_STUCK_ROWS, MIN_STUCK_S = 6, 1200
+MAX_RUN_FACTOR = 3  # times the longest earlier run of one speed; a longer run is stuck
 MAX_QUEUE_S = 4 * HOUR_S  # at one speed, if nothing else shows the queue
 MAX_SHARED_QUEUE_S = 6 * HOUR_S  # at one speed, if a nearby detector is slow too
 MAX_DENSE_QUEUE_S = 12 * HOUR_S  # at one speed, if it has QUEUE_OCCUPANCY
@@ -67,6 +70,7 @@ def find_speed_faults(
     rows: range,
     free_speeds: Floats,
     nearby: Integers,
+    is_faulty: Booleans,
     interval_s: int,
 ) -> Causes:
     """Return the causes of speeds beside another target. free_speeds is [1, D].
@@ -75,6 +79,7 @@ def find_speed_faults(
     is in a queue. A high occupancy shows that. So does a slow nearby detector, a gradual slowdown
     or an equal drop of the flow per occupancy, unless the level of that ratio refutes it.
     Each kind of evidence expires, because the repeated speed would otherwise be learned.
+    The speeds of is_faulty show no queue.
     """
     speeds, targets = readings["speed"], readings[target]
     run_rows = count_stuck_rows(interval_s)
@@ -93,7 +98,7 @@ def find_speed_faults(
         is_varying = 2 * (changes[run_rows:] - changes[:-run_rows]) > run_rows
         is_stuck = (lengths[run_rows - 1 :] >= run_rows) & is_varying
         is_slow = values[run_rows:] < (1 - MAX_CONSTANT_DEVIATION) * free_speeds
-        padded = np.pad(is_slow, ((0, 0), (0, 1)))
+        padded = np.pad(is_slow & ~is_faulty, ((0, 0), (0, 1)))
         for column in np.flatnonzero((is_stuck & is_slow).any(axis=0)).tolist():
             reported, free_speed = values[run_rows:, column], free_speeds.item(0, column)
             ages_s = _measure_run_ages(speeds, rows, column, interval_s)
@@ -111,6 +116,50 @@ def find_speed_faults(
             is_stuck[is_slow[:, column] & is_queue, column] = False
         causes[is_stuck & (causes == Cause.NONE)] = Cause.STUCK
     return causes
+
+
+def find_stuck_speeds(
+    readings: Mapping[Quantity, Ring],
+    rows: range,
+    is_proven: Booleans,
+    free_speeds: Floats,
+    faults: Faults,
+    interval_s: int,
+) -> tuple[Booleans, Faults]:
+    """Return [1 + row, D]: which speeds are stuck before and in rows, and faults after them.
+
+    A speed stays stuck until it changes. is_proven has those that find_speed_faults has found.
+    Many sensors rest at one value in free flow, so such a run is stuck only if the occupancy shows
+    a queue, or if it is far longer than the detector's earlier runs, or lasts a day. A feed in
+    which most speeds have never varied states nominal ones.
+    """
+    speeds = readings["speed"].read_rows(rows).astype(np.float32)
+    is_present = (speeds > 0) & ~find_empty_intervals(readings, rows)
+    filled = fill_forward(speeds, is_present, faults.last_speeds)
+    is_start = is_present & (speeds != filled[:-1])
+    lengths = sum_runs(is_present.astype(np.int64), is_start, faults.speed_run_lengths)
+    ended_lengths = np.concatenate([faults.speed_run_lengths[None], lengths[:-1]]) * is_start
+    max_lengths = np.maximum(
+        accumulate_rows(np.maximum, ended_lengths), faults.max_speed_run_lengths
+    )
+    is_long = is_present & (lengths > count_stuck_rows(interval_s))
+    if is_long.any():
+        is_long &= speeds >= (1 - MAX_CONSTANT_DEVIATION) * free_speeds
+        has_varied = max_lengths > 0
+        is_measured = 2 * has_varied.sum(axis=1) > (lengths > 0).sum(axis=1)
+        is_refuted = has_varied & (lengths > MAX_RUN_FACTOR * max_lengths)
+        is_refuted |= (has_varied | is_measured[:, None]) & (lengths > DAY_S // interval_s)
+        if occupancies := readings.get("occupancy"):
+            is_dense = occupancies.read_rows(range(rows.start - 1, rows.stop)) >= QUEUE_OCCUPANCY
+            is_refuted |= is_dense[1:] & is_dense[:-1]
+        is_proven = is_proven | (is_long & is_refuted)
+    is_stuck = extend_faults(is_proven, ~is_start, faults.is_speed_stuck)
+    return is_stuck, faults._replace(
+        is_speed_stuck=is_stuck[-1].copy(),
+        last_speeds=filled[-1].copy(),
+        speed_run_lengths=lengths[-1].copy(),
+        max_speed_run_lengths=max_lengths[-1].copy(),
+    )
 
 
 def _measure_run_ages(speeds: Ring, rows: range, column: int, interval_s: int) -> Integers:

@@ -7,6 +7,7 @@ import numpy as np
 
 from splitcast.history.ring import NO_ROW
 from splitcast.history.screening.envelope import Envelope, create_envelope
+from splitcast.history.screening.faults import Faults, create_faults
 from splitcast.history.screening.reference import Reference
 from splitcast.history.screening.reliability.doubts import Doubts
 from splitcast.history.screening.shifts import LevelState
@@ -29,6 +30,7 @@ class ScreeningState:
     usable_counts: Integers  # since the first row
     usable_totals: Floats
     envelope: Envelope
+    faults: Faults
     learned_factors: tuple[float, ...] = ()  # between units; the usual counts are their multiples
     doubts: Doubts | None = None  # None before the first judged row
 
@@ -47,6 +49,7 @@ def create_empty_state(width: int) -> ScreeningState:
         usable_counts=np.zeros(width, np.int64),
         usable_totals=np.zeros(width),
         envelope=create_envelope(width),
+        faults=create_faults(width),
     )
 
 
@@ -61,7 +64,7 @@ def select_state_columns(
             changes[name] = select_columns(value, sources, getattr(empty, name).item())
         elif isinstance(value, Envelope):
             changes[name] = value.select_columns(sources, speed_sources)
-        elif isinstance(value, Doubts):
+        elif isinstance(value, Doubts | Faults):
             changes[name] = value.select_columns(sources)
         elif isinstance(value, LevelState):
             changes[name] = _select_level_columns(value, sources)

@@ -37,14 +37,17 @@ _compiled_network = compile_function(_trace_network)
 
 
 def begin_day(doubts: Doubts, bin_s: int) -> Doubts:
-    """Return doubts for the first bin of the next day."""
+    """Return doubts for the first bin of the next day. A day without a judged bin ends a doubt."""
 
     def advance_totals(totals: Integers) -> Integers:
         earlier = totals[EARLIER_DAYS] - totals[EARLIER_DAYS] // MEMORY_DAYS + totals[YESTERDAY]
         return np.stack([np.zeros_like(earlier), totals[TODAY], earlier])
 
+    is_judged = doubts.judged_s[TODAY] > 0
     return doubts._replace(
-        evidence=np.minimum(doubts.evidence, DAY_S // bin_s),
+        probabilities=doubts.probabilities * is_judged,
+        is_masked=doubts.is_masked & is_judged,
+        evidence=np.minimum(doubts.evidence, DAY_S // bin_s) * is_judged,
         judged_s=advance_totals(doubts.judged_s),
         doubted_s=advance_totals(doubts.doubted_s),
     )
