@@ -176,6 +176,9 @@ class SiteHistory:
             return self.get_block(detector_id).read_actuals(end_times, detector_id)
         return self.join_columns(lambda block: block.read_actuals(end_times))
 
+    def find_level_starts(self) -> Integers:
+        return self.join_columns(History.find_level_starts)
+
     def get_detector_flags(self, origin: int, is_shared: bool = False) -> dict[str, list[str]]:
         flags: defaultdict[str, list[str]] = defaultdict(list)
         for block in self.blocks:
