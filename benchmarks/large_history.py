@@ -141,7 +141,10 @@ def measure_feed(directory: Path, layout: Layout, minute_count: int) -> str:
     def correct_reading(timestamp: int, column: int) -> None:
         values = {"flow": np.float32([[generator.integers(1, 50)]])}
         block = ReadingBlock(np.array([timestamp]), (feed.detector_ids[column],), values)
-        correction_durations.append(sum(hub.post_readings(block)))
+        store_s, _ = hub.post_readings(block)
+        start_time = time.monotonic()
+        hub.loader.update_blocks()
+        correction_durations.append(store_s + time.monotonic() - start_time)
 
     for row, timestamp in enumerate(feed.timestamps.tolist()):
         arguments = timestamp - 20 * DAY_S, generator.choice(live_columns)
@@ -149,9 +152,7 @@ def measure_feed(directory: Path, layout: Layout, minute_count: int) -> str:
         for columns in filter(len, np.array_split(live_columns, POST_COUNT)):
             durations.append(hub.post_readings(select_cells(feed, row, columns)))
         corrector.join()
-        hub.loader.load_changes()
         hub.loader.update_blocks()
-        hub.loader.save_due_blocks()
         hub.history.get_screening_report(timestamp + 60)
     written_gb = (read_counter("io", "write_bytes") - written) * 1440 / minute_count / 1e9
     (store_ms, load_ms), (_, max_load_ms) = (1000 * x(durations, axis=0) for x in (np.mean, np.max))

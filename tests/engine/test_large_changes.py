@@ -1,5 +1,6 @@
 """A change of more blocks than one publication refreshes stalls no step, and mixes no origins."""
 
+import dataclasses
 import random
 
 import numpy as np
@@ -43,6 +44,18 @@ def test_forecast_that_is_saved_with_the_first_step_has_every_block(driver):
     while not new_driver.begin_step():
         pass
     assert not np.isnan(new_driver.engine.get_pending_fallback().values).any()
+
+
+def test_no_forecast_lacks_a_block_after_an_edit_of_the_model_settings(driver):
+    site_engine, step = driver.engine, driver.step
+    model = dataclasses.replace(site_engine.options.model, uses_per_batch=1)
+    options = dataclasses.replace(site_engine.options, model=model)
+    site_engine.reconfigure(site_engine.manifest, driver.history, options, driver.now)
+    while site_engine.checkpoint.step < step + 3:
+        forecast = site_engine.serving_publisher.get_forecast(driver.now.monotonic, driver.now.wall)
+        assert not np.isnan(forecast.values).any()
+        driver.run_steps()
+    assert site_engine.serving_publisher is site_engine.publisher
 
 
 def test_post_of_all_blocks_is_spread_over_renewals_and_only_then_tagged(driver, read_origins):

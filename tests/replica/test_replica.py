@@ -154,7 +154,7 @@ def count_engine_starts(monkeypatch, role, now):
 @pytest.mark.parametrize(
     ("is_takeover", "is_serving", "is_loaded", "has_new_detectors", "expected_counts"),
     [
-        (True, True, False, False, [0, 1]),
+        (True, True, False, False, [0, 0]),
         (True, True, True, True, [0, 0]),
         (True, True, True, False, [1, 1]),
         (False, True, False, False, [1, 1]),
@@ -163,7 +163,7 @@ def count_engine_starts(monkeypatch, role, now):
         (True, True, False, True, [0, 0]),
     ],
 )
-def test_loading_successor_keeps_the_inherited_forecast_for_a_while(
+def test_loading_successor_keeps_the_inherited_forecast(
     monkeypatch, is_takeover, is_serving, is_loaded, has_new_detectors, expected_counts
 ):
     runtime = Mock(network=None, has_outdated_detectors=has_new_detectors)

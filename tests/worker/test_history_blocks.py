@@ -21,7 +21,7 @@ from splitcast.storage.readings import appendices
 from splitcast.storage.readings.changes import ChangePlanner, run_operations
 from splitcast.storage.readings.operations import StoreReadings
 from splitcast.storage.readings.store import ReadingStore
-from splitcast.worker import history_block_state, history_builder, history_loader
+from splitcast.worker import history_block_state, history_builder, history_loader, history_queue
 from splitcast.worker.history_file import HISTORY_DIRECTORY
 from splitcast.worker.history_loader import HistoryLoader
 from splitcast.worker.screening_file import ScreeningFile
@@ -58,12 +58,11 @@ class Site:
         keys = sorted(key for block in partition for key in block)
         reusable = previous.history.blocks if previous else ()
         history = SiteHistory(self.parameters, keys, LINKS, None, partition, reusable)
-        loader = HistoryLoader(self.store, history, previous)
         if previous:
-            loader.load_new_blocks(previous)
-        else:
-            loader.load_first_blocks()
-            loader.update_blocks()
+            previous.load_new_blocks(history)
+            previous.history = previous.served_history = history
+            return previous
+        (loader := HistoryLoader(self.store, history)).update_blocks()
         return loader
 
     def post_readings(self, rows, detector_ids=DETECTOR_IDS, factor=1):
@@ -77,9 +76,7 @@ class Site:
         run_operations(self.store.apply_operation, operations)
 
     def follow_store(self):
-        self.loader.load_changes()
         self.loader.update_blocks()
-        self.loader.save_due_blocks()
 
     def list_versions(self):
         return [block.version for block in self.loader.history.blocks]
@@ -87,10 +84,11 @@ class Site:
     def list_files(self):
         return sorted(self.store.environment.directory.with_name(HISTORY_DIRECTORY).iterdir())
 
-    def check_history(self):
+    def check_history(self, annotations=()):
         times = START + INTERVAL_S * np.arange(self.row_count + 2)
         for block in self.loader.history.blocks:
             expected = History(self.parameters, block.detector_ids, LINKS)
+            expected.set_annotations(annotations)
             expected.add_blocks(self.store.read_blocks())
             assert block.is_loaded and block.latest_timestamp == expected.latest_timestamp
             for quantity in QUANTITIES:
@@ -117,7 +115,8 @@ def built_ids(monkeypatch):
         built.extend(block.detector_ids for block in blocks)
         return history_builder.build_blocks(store, site_ids, blocks, after_span)
 
-    monkeypatch.setattr(history_loader, "build_blocks", build_blocks)
+    for module in (history_loader, history_queue):
+        monkeypatch.setattr(module, "build_blocks", build_blocks)
     return built
 
 
@@ -125,7 +124,7 @@ def built_ids(monkeypatch):
 def test_any_sequence_of_changes_and_restarts_equals_a_rebuild(store, monkeypatch, seed):
     monkeypatch.setattr(appendices, "MIN_CHUNK_BYTES", 0)
     monkeypatch.setattr(history_block_state, "MIN_SAVE_PERIOD_S", 0)
-    monkeypatch.setattr(history_loader, "MAX_PENDING_VALUE_COUNT", 2000)
+    monkeypatch.setattr(history_queue, "MAX_PENDING_VALUE_COUNT", 2000)
     site, choice = Site(store, QUANTITIES[seed % 3]), random.Random(seed)
     for number in range(48):
         keys = tuple(choice.sample(DETECTOR_IDS, choice.randint(1, 12)))
@@ -168,12 +167,13 @@ def test_change_costs_only_its_block(store, built_ids):
 def test_new_detector_rebuilds_only_its_block(store, built_ids):
     site = Site(store)
     site.post_readings([site.row_count], "amb")
-    previous, built_ids[:] = site.loader, []
-    site.loader = site.start_loader([(*PARTITION[0], "m"), *PARTITION[1:]], previous)
+    previous, built_ids[:] = site.loader.history, []
+    site.loader = site.start_loader([(*PARTITION[0], "m"), *PARTITION[1:]], site.loader)
     site.follow_store()
+    site.loader.discard_prepared_history()
     site.loader.delete_unused_files()
     assert built_ids == [tuple("adgjm")] and len(site.list_files()) == 6
-    assert site.loader.history.blocks[1:] == previous.history.blocks[1:]
+    assert site.loader.history.blocks[1:] == previous.blocks[1:]
     site.check_history()
 
 
@@ -185,18 +185,18 @@ def test_large_site_changes_its_blocks_without_reading_the_window(
     site.post_readings([9, site.row_count], "m")
     site.follow_store()
     site.post_readings([700], "a")  # which the former block does not have yet
-    monkeypatch.setattr(history_loader, "MIN_PARALLEL_READING_COUNT", 0)
+    monkeypatch.setattr(history_queue, "MIN_PARALLEL_READING_COUNT", 0)
     built_ids.clear()
     site.loader = site.start_loader([tuple("abdg"), tuple("ehk"), PARTITION[2]], site.loader)
     site.follow_store()
     site.check_history()
     site.loader = site.start_loader([tuple("abdg"), tuple("ehkm"), PARTITION[2]], site.loader)
     assert built_ids == [] and all(block.is_loaded for block in site.loader.history.blocks)
-    run_builders, child_blocks = history_loader.run_builder_processes, []
+    start_builders, child_blocks = history_builder.BuilderProcesses, []
     monkeypatch.setattr(
-        history_loader,
-        "run_builder_processes",
-        lambda *x: child_blocks.extend(x[2]) or run_builders(*x),
+        history_queue,
+        "BuilderProcesses",
+        lambda *x: child_blocks.extend(x[2]) or start_builders(*x),
     )
     site.follow_store()
     assert built_ids == [] and [block.detector_ids for block in child_blocks] == [tuple("ehkm")]
@@ -206,7 +206,7 @@ def test_large_site_changes_its_blocks_without_reading_the_window(
 def test_large_site_serves_before_it_screens_old_changes(store, monkeypatch, built_ids):
     site = Site(store)
     site.post_readings([9, site.row_count], "ab")
-    monkeypatch.setattr(history_loader, "MIN_PARALLEL_READING_COUNT", 0)
+    monkeypatch.setattr(history_queue, "MIN_PARALLEL_READING_COUNT", 0)
     built_ids.clear()
     for _ in range(2):  # the first start ends after a save, and before any screening
         history = SiteHistory(site.parameters, DETECTOR_IDS, LINKS[:-1], None, PARTITION)
@@ -214,9 +214,9 @@ def test_large_site_serves_before_it_screens_old_changes(store, monkeypatch, bui
         with monkeypatch.context() as patch:
             patch.delattr(History, "add_old_blocks")
             site.loader.load_first_blocks()
-        assert [block.is_loaded for block in history.blocks] == [True, True, False]
+        assert all(block.is_loaded for block in history.blocks)
         assert history.latest_timestamp == START + INTERVAL_S * (site.row_count - 1)
-        history.blocks[0].save_readings()
+        site.loader.queue._save_block(history.blocks[0])
     site.follow_store()
     history.set_links(LINKS)
     assert built_ids == []
@@ -258,7 +258,7 @@ def test_correction_that_is_taken_back_during_its_screening_leaves_no_trace(stor
     def post_and_add(items):
         monkeypatch.setattr(block, "add_old_blocks", add_old_blocks)
         store.apply_operation(StoreReadings(time=START, block=original))
-        site.post_readings(range(site.row_count, site.row_count + 100))
+        site.post_readings(range(site.row_count, site.row_count + 50))
         with ThreadPoolExecutor(1) as executor:
             executor.submit(site.loader.load_changes).result(timeout=60)
         assert block.latest_timestamp == START + INTERVAL_S * (site.row_count - 1)
@@ -357,7 +357,7 @@ def test_history_stays_in_memory_if_its_files_cannot_be_written(store, tmp_path)
 
 @pytest.mark.parametrize("can_write", [True, False])
 def test_large_site_is_built_by_child_processes(store, tmp_path, monkeypatch, built_ids, can_write):
-    monkeypatch.setattr(history_loader, "MIN_PARALLEL_READING_COUNT", 0)
+    monkeypatch.setattr(history_queue, "MIN_PARALLEL_READING_COUNT", 0)
     if not can_write:
         (tmp_path / HISTORY_DIRECTORY).write_bytes(b"")
     site = Site(store, is_started=False)
@@ -408,74 +408,74 @@ def test_saved_blocks_outlast_a_power_loss(store, monkeypatch, built_ids):
     assert built_ids == []
 
 
+def run_after_builders(monkeypatch, function):
+    close = history_builder.BuilderProcesses.close
+    monkeypatch.setattr(history_builder.BuilderProcesses, "close", lambda x: (close(x), function()))
+
+
 @pytest.mark.parametrize("change", ["post", "earlier deletion", "later deletion"])
 def test_change_of_the_store_during_a_change_of_the_blocks_is_kept(store, monkeypatch, change):
-    """Only the child compares the chunks. The worker adds what was written after its start."""
-    site, run_builders = Site(store), history_loader.run_builder_processes
+    site = Site(store)
     rows = range(site.row_count - 3, site.row_count - 1)
     if change == "earlier deletion":
         site.delete_readings(rows, ("b",))
 
-    def change_store_afterward(*arguments):
-        yield from run_builders(*arguments)
-        if "screen" in arguments and change == "post":
+    def change_store():
+        if change == "post":
             site.post_readings([site.row_count - 1, site.row_count], "ab")
-        elif "screen" in arguments and change == "later deletion":
+        elif change == "later deletion":
             site.delete_readings(rows, ("b",))
 
-    monkeypatch.setattr(history_loader, "MIN_PARALLEL_READING_COUNT", 0)
-    monkeypatch.setattr(history_loader, "run_builder_processes", change_store_afterward)
+    monkeypatch.setattr(history_queue, "MIN_PARALLEL_READING_COUNT", 0)
+    run_after_builders(monkeypatch, change_store)
     with patch.object(store, "read_chunk_part", wraps=store.read_chunk_part) as read_chunk_part:
         site.loader = site.start_loader([tuple("abdg"), tuple("ehjk"), PARTITION[2]], site.loader)
     if change == "post":
-        assert not read_chunk_part.called
-    else:
-        site.follow_store()
+        assert read_chunk_part.call_count <= 3  # of the last hour
+    site.follow_store()
     site.check_history()
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_new_loader_has_every_post_and_adds_none_to_a_shared_block_again(store, seed):
+def test_prepared_history_has_every_post_and_adds_none_to_a_shared_block_again(store, seed):
     site, choice = Site(store), random.Random(seed)
-    previous = site.loader
-    site.loader = site.start_loader([tuple("abdg"), tuple("ehjk"), PARTITION[2]], previous)
+    loader, partition = site.loader, [tuple("abdg"), tuple("ehjk"), PARTITION[2]]
+    prepared = SiteHistory(
+        site.parameters, DETECTOR_IDS, LINKS, None, partition, loader.history.blocks
+    )
+    loader.load_new_blocks(prepared)
     for _ in range(6):
         row = choice.choice([site.row_count, site.row_count - 1, choice.randrange(1700)])
         site.post_readings([row], choice.sample(DETECTOR_IDS, 6))
-        choice.choice([previous.load_recent_writes, previous.load_changes, lambda: None])()
-    with patch.object(site.loader.history.blocks[2], "compare_readings") as compare_readings:
-        site.loader.continue_from(previous)
-    assert not compare_readings.called and site.loader.has_version(previous._loaded_version)
+        choice.choice([loader.load_recent_writes, loader.load_changes, site.follow_store])()
+    loader.load_changes()
+    version = (shared := prepared.blocks[2]).version + shared.deferral_count
+    site.post_readings([site.row_count])
+    assert loader.load_recent_writes() and shared.version + shared.deferral_count == version + 1
+    loader.history = loader.served_history = prepared
     site.follow_store()
     site.check_history()
 
 
 @pytest.mark.parametrize("is_after_adoption", [False, True])
 def test_import_during_a_change_of_the_blocks_delays_no_post(store, monkeypatch, is_after_adoption):
-    """A post needs the lock `recent`, so no chunk of the import may be read under it."""
-    site, run_builders = Site(store), history_loader.run_builder_processes
-    previous, read_chunk_part, lock_states = site.loader, store.read_chunk_part, []
+    """A post needs the loader's lock, so no chunk of the import may be read under it."""
+    site, read_chunk_part, lock_states = Site(store), store.read_chunk_part, []
 
     def import_readings():
         with patch.object(store, "_keep_write"):  # as for a write of another process
             store.write_block(generate_readings(site.generator, range(100, 400)), False)
 
-    def import_after_builders(*arguments):
-        yield from run_builders(*arguments)
-        if not is_after_adoption:
-            import_readings()
-
     def record_lock_state(*arguments):
-        lock_states.append(previous._locks.recent._is_owned())
+        lock_states.append(site.loader.lock._is_owned())
         return read_chunk_part(*arguments)
 
-    monkeypatch.setattr(history_loader, "MIN_PARALLEL_READING_COUNT", 0)
-    monkeypatch.setattr(history_loader, "run_builder_processes", import_after_builders)
+    monkeypatch.setattr(history_queue, "MIN_PARALLEL_READING_COUNT", 0)
+    run_after_builders(monkeypatch, lambda: is_after_adoption or import_readings())
     monkeypatch.setattr(store, "read_chunk_part", record_lock_state)
-    site.loader = site.start_loader([tuple("abdg"), tuple("ehjk"), PARTITION[2]], previous)
+    site.loader = site.start_loader([tuple("abdg"), tuple("ehjk"), PARTITION[2]], site.loader)
     if is_after_adoption:
         import_readings()
-        site.loader.continue_from(previous)
-    assert lock_states and not any(lock_states)
     site.follow_store()
+    assert lock_states and not any(lock_states)
     site.check_history()

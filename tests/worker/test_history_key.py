@@ -20,7 +20,7 @@ from pathlib import Path
 from splitcast import release
 from splitcast.history.history import History
 from splitcast.schema.region_parameters import RegionParameters
-from splitcast.worker.history_builder import run_builder_processes
+from splitcast.worker.history_builder import BuilderProcesses
 from splitcast.worker.history_file import HistoryFile
 
 directory, edited_names = Path(sys.argv[1]), sys.argv[2:]
@@ -31,7 +31,9 @@ for name in edited_names:
 release.pin_release()
 block = History(RegionParameters(region_id="r", seed=0, created_at=0, history_days=1), ["a"])
 if edited_names:
-    list(run_builder_processes(directory, ("a",), [block]))
+    builders = BuilderProcesses(directory, ("a",), [block])
+    while builders.poll_processes():
+        time.sleep(0.05)
 print(HistoryFile(directory, block).load_readings(block) is not None)
 if edited_names:
     HistoryFile(directory, block).save_readings(block, {})

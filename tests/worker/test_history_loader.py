@@ -45,10 +45,8 @@ def test_recent_write_across_chunks_is_loaded_once_without_a_transaction(store, 
     assert (loader.history.latest_timestamp, loader.history.version) == (CHUNK_START, version)
 
 
-@pytest.mark.parametrize("posts", [[[-130, 0]], [[0, 120]]])
-def test_old_or_future_writes_are_left_to_load_changes(store, loader, posts):
-    for minutes in posts:
-        post_minutes(store, *minutes)
+def test_write_with_a_future_reading_is_left_to_load_changes(store, loader):
+    post_minutes(store, 0, 120)
     assert not loader.load_recent_writes()
     loader.load_changes()
     assert CHUNK_START <= loader.history.latest_timestamp <= CHUNK_START + 60
@@ -103,17 +101,19 @@ def test_a_block_that_awaits_a_long_post_is_not_built_again(store, is_pending):
     loader.load_first_blocks()
     post_minutes(store, *range(-100, 1))
     if is_pending:
-        loader.read_new_versions()
-    assert not loader._list_unbuilt_blocks()
-    loader.load_changes()
+        loader.load_changes()
+    assert not loader.queue._list_outdated_blocks()
+    loader.update_blocks()
     assert loader.history.latest_timestamp == CHUNK_START
 
 
-def test_an_old_write_that_a_live_one_overtakes_is_not_taken_for_loaded(store, loader):
-    post_minutes(store, -130)
+def test_write_of_another_process_that_a_post_overtakes_is_not_taken_for_loaded(store, loader):
+    post_minutes(store, -1)
     version = store.written_version
+    store._writes.clear()
     post_minutes(store, 0)
-    assert loader.load_recent_writes() and not loader.has_version(version)
+    assert not loader.load_recent_writes() and not loader.has_version(version)
+    assert loader.history.latest_timestamp == CHUNK_START
     loader.load_changes()
     post_minutes(store, 1)
     assert loader.load_recent_writes() and loader.has_version(store.written_version)

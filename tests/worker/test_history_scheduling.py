@@ -4,37 +4,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from types import SimpleNamespace
 
-import pytest
-
-from splitcast.history.history import History
-from splitcast.history.site_history import SiteHistory
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.system import foreground
-from splitcast.worker import history_builder, history_file, history_loader
+from splitcast.worker import history_builder, history_file
 from splitcast.worker.screening_file import SCREENING_FILE, ScreeningFile
-from tests.worker.test_history_blocks import DETECTOR_IDS, INTERVAL_S, LINKS, PARTITION, Site
-
-
-def test_restart_loads_all_blocks_before_it_screens_old_changes(tmp_path, monkeypatch):
-    with closing(ReadingStore(tmp_path, INTERVAL_S)) as store:
-        site = Site(store)
-        site.post_readings([9], "ab")
-        monkeypatch.setattr(history_loader, "MIN_PARALLEL_READING_COUNT", 0)
-        history = SiteHistory(site.parameters, DETECTOR_IDS, LINKS[:-1], None, PARTITION)
-        site.loader = history_loader.HistoryLoader(store, history)
-        site.loader.load_first_blocks()
-        assert not history.blocks[-1].is_loaded
-        add_old_blocks, unloaded_counts = History.add_old_blocks, []
-
-        def record_screening(block, readings):
-            unloaded_counts.append(sum(not item.is_loaded for item in history.blocks))
-            add_old_blocks(block, readings)
-
-        monkeypatch.setattr(History, "add_old_blocks", record_screening)
-        site.follow_store()
-        assert set(unloaded_counts) == {0}
-        history.set_links(LINKS)
-        site.check_history()
+from tests.worker.test_history_blocks import DETECTOR_IDS, INTERVAL_S, PARTITION, Site
 
 
 def test_queued_posts_are_screened_once_per_block(tmp_path):
@@ -58,7 +32,7 @@ def test_old_correction_pauses_for_a_step_and_a_recent_post_does_not(tmp_path, m
         def measure_pause_s(row, run):
             pauses.clear()
             site.post_readings([row], "a")
-            run(site.loader.load_changes)
+            run(site.loader.update_blocks)
             return sum(pauses)
 
         def run_on_other_thread(function):
@@ -72,20 +46,17 @@ def test_old_correction_pauses_for_a_step_and_a_recent_post_does_not(tmp_path, m
         site.check_history()
 
 
-@pytest.mark.parametrize("method_name", ["read_new_versions", "_find_removed_readings"])
-def test_comparison_of_chunks_with_many_blocks_pauses_for_a_step(
-    tmp_path, monkeypatch, method_name
-):
+def test_comparison_of_chunks_with_many_blocks_pauses_for_a_step(tmp_path, monkeypatch):
     with closing(ReadingStore(tmp_path, INTERVAL_S)) as store, ThreadPoolExecutor(1) as executor:
         site, pauses = Site(store, is_started=False), []
         site.loader = site.start_loader([(key,) for key in DETECTOR_IDS])
-        if method_name == "read_new_versions":
-            site.post_readings([9], "a")
-            monkeypatch.setattr(store, "get_write", lambda _: None)  # as for an import
+        site.post_readings([9], "a")
+        monkeypatch.setattr(store, "get_write", lambda _: None)  # as for an import
+        site.loader.load_changes()
         clock = SimpleNamespace(monotonic=lambda: sum(pauses), sleep=pauses.append)
         monkeypatch.setattr(foreground, "time", clock)
         with foreground.run_in_foreground():
-            executor.submit(getattr(site.loader, method_name)).result()
+            executor.submit(list, site.loader.queue._compare_chunks(is_near=False)).result()
         assert sum(pauses) >= foreground.MAX_PAUSE_S
         site.follow_store()
         site.check_history()

@@ -178,7 +178,7 @@ def test_history_after_an_undo_equals_one_that_never_saw_the_import(store):
     clean, loader, planner = create_loader(store), create_loader(store), ChangePlanner(store, 2)
     wrong_block = create_block(range(300, 4300), "ab", flow=flows + 9)
     run_operations(store.apply_operation, planner.plan_import([wrong_block], "wrong"))
-    loader.load_changes()
+    loader.update_blocks()
     origins = START + 60 * np.arange(1000, 4000, 250)
     loader.history.read_means(origins)
     version = loader.history.version

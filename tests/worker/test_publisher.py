@@ -1,3 +1,4 @@
+from functools import partial
 from math import inf
 from types import SimpleNamespace
 from unittest.mock import MagicMock
@@ -8,6 +9,7 @@ import pytest
 from splitcast.engine import publisher as engine_publisher
 from splitcast.engine.report import build_status
 from splitcast.history.site_history import SiteHistory
+from splitcast.ipc.shared_publication import PublicationReader
 from splitcast.ipc.shared_record import SharedRecord
 from splitcast.worker import publisher as publisher_module
 from splitcast.worker.publisher import RecordPublisher
@@ -61,3 +63,21 @@ def test_new_engine_publishes_no_forecast_that_lacks_a_loaded_block(monkeypatch,
             break
     forecast = role.publish_forecast.call_args.args[1].decode_forecast(False)
     assert np.isnan(forecast.values).any(axis=1).sum() == unloaded_count
+
+
+def test_new_worker_keeps_the_last_forecast_until_all_blocks_are_loaded(monkeypatch):
+    monkeypatch.setattr(
+        engine, "History", lambda x, ids: SiteHistory(x, ids, partition=[(key,) for key in ids])
+    )
+    record, driver = SharedRecord(), None
+    monkeypatch.setattr(publisher_module, "read_monotonic", lambda: driver.now.monotonic)
+    monkeypatch.setattr(publisher_module, "time", SimpleNamespace(time=lambda: driver.now.wall))
+    for is_loaded in (True, False):
+        driver = EngineDriver()
+        driver.history.blocks[0].is_loaded = is_loaded
+        driver.start_serving()
+        runtime = MagicMock(engine=driver.engine, network=SimpleNamespace(edges={}, bytes_sent=0))
+        build = partial(build_status, driver.engine, driver.now)
+        RecordPublisher(record, runtime, build).publish_state()
+        served = PublicationReader(record).get_publication().decode_forecast(False)
+        assert not np.isnan(served.values).any()

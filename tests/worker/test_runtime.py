@@ -5,6 +5,7 @@ import logging
 import shutil
 import threading
 import weakref
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from datetime import UTC, datetime, timedelta
 from unittest.mock import MagicMock, patch
@@ -16,15 +17,18 @@ from msgspec.structs import asdict, replace
 
 from splitcast.errors import InputError, StorageError
 from splitcast.http.request_parser import RequestParser
-from splitcast.region.manifest import LocalManifest
+from splitcast.region.manifest import Link, LocalManifest
 from splitcast.schema.readings import ReadingBlock
+from splitcast.settings.annotations import read_annotations
 from splitcast.settings.site_configuration import load_site_configuration
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.storage.steps.checkpoints import CheckpointStore
 from splitcast.system.clocks import read_monotonic
 from splitcast.system.foreground import has_urgent_threads
 from splitcast.transport.network import PeerNetwork
+from splitcast.worker import history_queue
 from splitcast.worker.history_loader import HistoryLoader
+from splitcast.worker.history_reader import compare_span
 from splitcast.worker.monitors.neighbor_problems import list_neighbor_problems
 from splitcast.worker.worker import Worker
 from splitcast.worker.worker_backend import WorkerBackend
@@ -223,7 +227,10 @@ def test_steps_continue_while_the_history_of_a_new_manifest_loads(
     )
     worker = MagicMock(_runtime=runtime, _failures={}, _retry_time=0.0)
     worker._channel.call_method.return_value, worker._backend.configuration = (1, changed), previous
-    monkeypatch.setattr(HistoryLoader, "load_changes", lambda _: may_load.wait(30))
+    prepare_history = HistoryLoader.prepare_history
+    monkeypatch.setattr(
+        HistoryLoader, "prepare_history", lambda *x: may_load.wait(30) and prepare_history(*x)
+    )
     monkeypatch.setattr("splitcast.worker.worker.request_maintenance", lambda: None)
     step = runtime.engine.checkpoint.step
     Worker._follow_configuration(worker)
@@ -252,6 +259,7 @@ def test_first_forecast_of_a_new_history_has_a_closure_that_was_declared_during_
             f'[[annotations]]\nid = "x"\nkind = "closure"\ndetectors = ["{detector_id}"]\n'
             f"start = {start:%FT%TZ}\nend = {end:%FT%TZ}\n"
         )
+        runtime.loader.declare_annotations(read_annotations(previous.directory))
         runtime.reconfigure(changed)
         assert list(runtime.get_forecast().detector_flags["closed"]) == [detector_id]
 
@@ -264,14 +272,13 @@ def test_new_history_takes_no_turn_while_it_waits_for_a_pass_of_the_loader(tmp_p
     )
     with ExitStack() as stack:
         runtime, urgent_states = open_runtime(stack, previous), []
-        lock = runtime.loader._locks.changes = MagicMock()
+        lock = runtime.loader.lock = MagicMock()
         lock.__enter__.side_effect = lambda: urgent_states.append(has_urgent_threads())
         runtime.prepare_history(changed).result()
     assert set(urgent_states) == {False}
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="LS1: it needs the `changes` lock")
-def test_new_detector_does_not_wait_for_the_comparison_of_an_import(tmp_path):
+def test_new_detector_does_not_wait_for_the_comparison_of_an_import(tmp_path, monkeypatch):
     previous = create_configurations(tmp_path)[0]
     site_id, sites = previous.site_id, previous.manifest.sites
     site = replace(sites[site_id], detectors=(*sites[site_id].detectors, "new"))
@@ -280,9 +287,21 @@ def test_new_detector_does_not_wait_for_the_comparison_of_an_import(tmp_path):
     )
     with ExitStack() as stack:
         runtime = open_runtime(stack, previous)
-        with runtime.loader._locks.changes:  # as `read_new_versions` holds it
-            stack.callback((future := runtime.prepare_history(changed)).result)
-            future.result(timeout=1)
+        store, is_comparing, may_finish = runtime._readings, threading.Event(), threading.Event()
+        store.write_block(create_block(range(4000), flow=7), imported=True)
+        runtime.loader.update_blocks()
+        store.write_block(create_block(range(1000), flow=8), imported=True)
+
+        def compare_slowly(*arguments):
+            is_comparing.set()
+            may_finish.wait()
+            return compare_span(*arguments)
+
+        monkeypatch.setattr(history_queue, "compare_span", compare_slowly)
+        stack.enter_context(ThreadPoolExecutor(1)).submit(runtime.loader.update_blocks)
+        stack.callback(may_finish.set)
+        assert is_comparing.wait(30)
+        assert "new" in runtime.prepare_history(changed).result(timeout=30).history.detector_ids
 
 
 @pytest.mark.parametrize("is_own_change", [True, False])
@@ -342,6 +361,25 @@ def test_post_may_use_qualified_and_added_ids_before_the_new_history_has_loaded(
         [block] = runtime._readings.read_blocks(0)
     assert json.loads(response.partition(b"\r\n\r\n")[2])["accepted"] == 3
     assert set(block.detector_ids) == set(detector_ids)
+
+
+def test_reverted_change_of_the_links_leaves_the_screening_as_it_was(tmp_path):
+    previous = create_configurations(tmp_path)[0]
+    first, second = previous.manifest.sites["north"].detectors[:2]
+    links = [
+        x for x in previous.manifest.links if {x.from_detector, x.to_detector} != {first, second}
+    ]
+    if len(links) == len(previous.manifest.links):
+        links.append(Link(first, second, 500))
+    changed = dataclasses.replace(previous, manifest=replace(previous.manifest, links=tuple(links)))
+    with ExitStack() as stack:
+        runtime = open_runtime(stack, previous)
+        nearby = (block := runtime.loader.history.blocks[0]).nearby
+        runtime.prepare_history(changed).result()
+        runtime.reconfigure(previous)
+        assert np.array_equal(block.nearby, nearby)
+        runtime.reconfigure(changed)
+        assert not np.array_equal(block.nearby, nearby)
 
 
 def test_election_frees_the_previous_engine(tmp_path):

@@ -127,7 +127,7 @@ def test_deferred_readings_outlast_other_changes(site, monkeypatch, seed):
             case "deletion":
                 site.delete_readings(range(site.row_count - 1, site.row_count), DETECTOR_IDS[:1])
             case "restart":
-                site.loader.save_due_blocks()
+                site.follow_store()
                 site.loader = site.start_loader(PARTITION)
         site.follow_store()
     screen_all_blocks(site, monkeypatch)
@@ -141,8 +141,6 @@ def backend(site, tmp_path):
     loader, configuration = site.loader, MagicMock(directory=tmp_path, detector_aliases={})
     runtime = MagicMock(
         loader=loader,
-        load_readings=loader.load_changes,
-        load_recent_writes=loader.load_recent_writes,
         writing_thread_ids=set(),
     )
     backend = WorkerBackend(configuration, MagicMock(), runtime, site.store)
@@ -173,8 +171,8 @@ def test_posts_of_a_burst_wait_for_no_load(site, backend, monkeypatch, post_coun
     finally:
         is_released.set()
     backend._recent_thread.shutdown()
-    backend._loading_thread.shutdown()
     site.row_count += post_count // 2
+    site.loader.queue.run_pieces()
     screen_all_blocks(site, monkeypatch)
     site.check_history()
 
@@ -201,9 +199,9 @@ def test_pass_over_the_store_adds_a_speed_after_a_scattered_correction_of_an_emp
 
 def test_live_post_needs_no_pass_while_an_old_correction_is_pending(site):
     site.post_readings([5])
-    site.loader.read_new_versions()
+    site.loader.load_recent_writes()
     post_flows(site, site.row_count, DETECTOR_IDS[:6], [60, 58, 62, 61, 63, 59])
-    assert all(state.pending for state in site.loader._states.values())
+    assert all(state.has_backlog for state in site.loader.states.values())
     assert site.loader.has_version(site.store.get_version())
 
 
@@ -230,7 +228,7 @@ def test_deferred_values_equal_those_that_screening_stores(tmp_path, target):
 
 def test_burst_is_loaded_once_after_its_last_post(site, backend, monkeypatch):
     monkeypatch.setattr(worker_backend, "MAX_BURST_DELAY_S", 60)
-    backend._runtime.load_recent_writes = load = MagicMock(wraps=site.loader.load_recent_writes)
+    site.loader.load_recent_writes = load = MagicMock(wraps=site.loader.load_recent_writes)
     backend._posting_thread_ids |= set(range(worker_backend.MIN_BURST_POST_COUNT))
     try:
         for keys in PARTITION:

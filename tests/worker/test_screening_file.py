@@ -13,6 +13,7 @@ from splitcast.history.site_history import SiteHistory
 from splitcast.settings.annotations import ANNOTATIONS_FILE, Annotation, encode_annotations
 from splitcast.storage.readings.records import Metadata
 from splitcast.storage.readings.store import ReadingStore
+from splitcast.worker.history_loader import HistoryLoader
 from splitcast.worker.monitors.screening_monitor import ScreeningMonitor
 from splitcast.worker.screening_file import SCREENING_FILE, ScreeningFile
 from tests.history.support import NOON, add_flows, create_parameters
@@ -110,13 +111,22 @@ def test_damaged_file_is_ignored(tmp_path):
     assert load_masked_ids(tmp_path) == []
 
 
+def create_loader(store, history):
+    """It keeps the readings that the test has added to `history`."""
+    states = [block.is_loaded for block in history.blocks]
+    loader = HistoryLoader(store, history)
+    for block, is_loaded in zip(history.blocks, states, strict=True):
+        block.is_loaded = is_loaded
+    return loader
+
+
 def test_new_history_gets_the_annotations_from_before_an_invalid_edit(tmp_path):
     start, end = (datetime.fromtimestamp(x, UTC) for x in (NOON, NOON + 7200))
     closure = Annotation(id="1", kind="closure", detectors=("a",), start=start, end=end)
     history, restarted = (SiteHistory(PARAMETERS, "ab") for _ in range(2))
     with closing(ReadingStore(tmp_path / "state", PARAMETERS.interval_s)) as store:
         monitor = ScreeningMonitor(
-            tmp_path, ScreeningFile(tmp_path / "state", store), lambda: history
+            tmp_path, ScreeningFile(tmp_path / "state", store), create_loader(store, history)
         )
         for content in (encode_annotations([closure]), b"note = no string"):
             (tmp_path / ANNOTATIONS_FILE).write_bytes(content)
@@ -129,7 +139,9 @@ def test_deleting_an_invalid_annotations_file_ends_its_problem(tmp_path):
     history, path, codes = SiteHistory(PARAMETERS, "ab"), tmp_path / ANNOTATIONS_FILE, []
     status = SimpleNamespace(add_problems=lambda items: codes.append([x.code for x in items]))
     with closing(ReadingStore(tmp_path / "state", PARAMETERS.interval_s)) as store:
-        monitor = ScreeningMonitor(tmp_path, ScreeningFile(tmp_path, store), lambda: history)
+        monitor = ScreeningMonitor(
+            tmp_path, ScreeningFile(tmp_path, store), create_loader(store, history)
+        )
         monitor.apply_annotations()
         for change_file in (lambda: path.write_text("annotations = 1"), path.unlink):
             change_file()
@@ -149,7 +161,7 @@ def test_closure_that_cannot_apply_is_reported(tmp_path, detector_id, end, probl
     history, problems = SiteHistory(PARAMETERS, "ab", aliases={"old": "a"}), []
     with closing(ReadingStore(tmp_path / "state", PARAMETERS.interval_s)) as store:
         screening_file = ScreeningFile(tmp_path / "state", store)
-        monitor = ScreeningMonitor(tmp_path, screening_file, lambda: history)
+        monitor = ScreeningMonitor(tmp_path, screening_file, create_loader(store, history))
         monitor.observe_history(NOON)
     monitor.extend_status(SimpleNamespace(add_problems=problems.extend))
     assert [item.code for item in problems] == ["annotations_rejected"] * problem_count
@@ -162,7 +174,9 @@ def test_blocks_that_are_not_loaded_are_reported_and_keep_the_file(tmp_path):
     history.blocks[1].is_loaded = False
     add_flows(history, NOON, generate_flows()[: 2 * 288])
     with closing(ReadingStore(tmp_path, PARAMETERS.interval_s)) as store:
-        monitor = ScreeningMonitor(tmp_path, ScreeningFile(tmp_path, store), lambda: history)
+        monitor = ScreeningMonitor(
+            tmp_path, ScreeningFile(tmp_path, store), create_loader(store, history)
+        )
         monitor.observe_history(NOON)
     monitor.extend_status(SimpleNamespace(add_problems=problems.extend))
     assert (problems[0].code, problems[0].message[:11]) == ("history_loading", "3 detectors")

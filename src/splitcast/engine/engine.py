@@ -173,6 +173,7 @@ class Engine:
         self._confirmed: PreparedForecast | None = None  # saved, but not published yet
         self._live_encoding: LiveEncoding | None = None
         self._lacks_first_blocks = False  # the first step waits for `_forecast_first_blocks`
+        self._has_new_model = False  # whose first step is the next one
         self._state_copies: dict[str, tuple[PackedArray, bytes]] = {}  # for `pack_arrays`
         self._packed_pools: object = None  # the `get_pool_state` of the newest checkpoint
 
@@ -207,8 +208,9 @@ class Engine:
         known = self.publisher.replay_origins
         publisher.replay_origins.restore_origins(known.origins, known.removal_count, self.neighbors)
         self.publisher = self.exchange.receiver.publisher = publisher
-        served = self.serving_publisher.snapshot
-        if served and served.step == self.checkpoint.step:  # the next step may be far away
+        served, self._has_new_model = self.serving_publisher.snapshot, True
+        # The next step may be far away.
+        if served and served.step == self.checkpoint.step and self._forecast_first_blocks(now):
             self._prepare_saved_step(now)
             self.publish_step()
 
@@ -428,10 +430,11 @@ class Engine:
     def _forecast_first_blocks(self, now: Instant) -> bool:
         """Forecast a few more blocks, and return whether a step's forecast would have all of them.
 
-        A step is saved with its forecast, which a replica's successor serves. So the first step of
-        a site with many blocks waits for this work, whose results stay in the model's caches.
+        A step is saved with its forecast, which a replica's successor serves. So a model's first
+        step at a site with many blocks waits for this work, whose results stay in its caches.
         """
-        if self.recovery.has_saved_step or not self.publisher.has_several_slices:
+        is_first = self._has_new_model or not self.recovery.has_saved_step
+        if not (is_first and self.publisher.has_several_slices):
             self._lacks_first_blocks = False
             return True
         step, forecaster = self._last_slot, self.model.create_forecaster()
@@ -439,6 +442,7 @@ class Engine:
         publication = self.publisher.prepare_publication(step, forecaster, messages, now)
         self.publisher.get_fallback_forecast(publication)
         self._lacks_first_blocks = publication.inputs.encoding.lacks_loaded_block
+        self._has_new_model &= self._lacks_first_blocks
         return not self._lacks_first_blocks
 
     def _prepare_publication(self, step: int, now: Instant) -> PreparedForecast:

@@ -213,15 +213,19 @@ class History:
         self.screen_pending_context()
 
     def declare_annotations(self, annotations: Sequence[Annotation]) -> None:
-        """Like set_annotations, but those that start over a day ago only become pending."""
+        """Like set_annotations, but their screening only becomes pending."""
         periods, exclusions = resolve_annotations(annotations, self._columns, self.grid.interval_s)
-        self.annotations = annotations
-        if (periods, exclusions) != (self._periods, self.exclusions):
+        self.annotations, self._periods = annotations, periods
+        if exclusions != self.exclusions:
             with self._write_lock:
-                self.needs_reload |= self._has_input and exclusions != self.exclusions
-                self._periods, self.exclusions = periods, exclusions
-                if self._set_recent_periods(self._readings):
-                    self._publish_changes()
+                self.needs_reload |= self._has_input
+                self.exclusions = exclusions
+
+    def screen_recent_periods(self) -> None:
+        """Apply the pending annotations that start within a day of the newest reading, or later."""
+        with self._write_lock:
+            if self._set_recent_periods(self._readings):
+                self._publish_changes()
 
     def find_pending_row(self) -> int | None:
         """Return the first row whose screening lacks a change of the annotations or of `nearby`."""
@@ -231,12 +235,14 @@ class History:
         return min((item.first_row for item in self._periods ^ screener.periods), default=None)
 
     def screen_pending_context(self) -> None:
-        """Screen a copy with the current annotations and `nearby`, if either is pending."""
+        """Apply all pending annotations and `nearby`. Only recent ones delay the writers."""
 
         def set_context(readings: ScreenedReadings) -> None:
             readings.set_periods(self._periods)
             readings.set_nearby(self.nearby)
 
+        if self.find_pending_row() is not None:
+            self.screen_recent_periods()
         if self.find_pending_row() is not None:
             self._update_copy(set_context)
 

@@ -43,8 +43,8 @@ class SiteHistory:
         self.grid = TimeGrid(parameters)
         self.annotations: Sequence[Annotation] = ()
         self._write_start: tuple[int, int | None] | None = None  # see `group_writes`
-        self._held: tuple[int | None] | None = None  # see `hold_timestamp`
-        self._release_count = 0
+        self._timestamp_limit: int | None = None
+        self._limit_change_count = 0
         aliases, partition = aliases or {}, partition or [self.detector_ids]
         self._columns = {key: column for column, key in enumerate(self.detector_ids)}
         self._columns |= {alias: self._columns[key] for alias, key in aliases.items()}
@@ -73,7 +73,7 @@ class SiteHistory:
     def version(self) -> int:
         """Unlike that of a block, it also changes with each deferred write."""
         version = sum([block.version + block.deferral_count for block in self.blocks])
-        version += self._release_count
+        version += self._limit_change_count
         return start[0] if (start := self._write_start) else version
 
     @property
@@ -84,18 +84,16 @@ class SiteHistory:
     @property
     def complete_timestamp(self) -> int | None:
         """The `latest_timestamp` without a write that has not reached all of its blocks."""
-        held, timestamp = self._held, self.latest_timestamp
-        if held := self._held or held:
-            return held[0]
-        return start[1] if (start := self._write_start) else timestamp
+        limit, timestamp = self._timestamp_limit, self.latest_timestamp
+        timestamp = start[1] if (start := self._write_start) else timestamp
+        limits = [item for item in (limit, self._timestamp_limit) if item is not None]
+        return min([timestamp or 0, *limits]) or None
 
-    def hold_timestamp(self, is_held: bool) -> None:
-        """While `is_held`, keep `complete_timestamp`, since some blocks await later readings."""
-        if is_held:
-            self._held = (self.complete_timestamp,)
-        elif self._held:
-            self._held = None
-            self._release_count += 1
+    def limit_timestamp(self, limit: int | None) -> None:
+        """Keep `complete_timestamp` at most at `limit`, since some blocks await later readings."""
+        if limit != self._timestamp_limit:
+            self._timestamp_limit = limit
+            self._limit_change_count += 1
 
     @contextmanager
     def group_writes(self) -> Iterator[None]:

@@ -112,7 +112,7 @@ class ReplicaRole(RoleListener):
                 if (publication := publish_state()).fallback:
                     self.publish_forecast(epoch, publication)
                 self._runtime.stop_training()
-            self._runtime.load_readings()
+            self._runtime.loader.load_changes()
             self._runtime.start_training(configuration, self, epoch)
             if self._channel.call_method(Replica.is_takeover):
                 self._runtime.engine.recovery.shorten_listening(read_monotonic())
@@ -177,7 +177,7 @@ class ReplicaRole(RoleListener):
         return "loading_detectors" if self._runtime.has_outdated_detectors else None
 
     def _may_start_engine(self, epoch: int, configuration: SiteConfiguration) -> bool:
-        """Until a loaded voter takes over, the predecessor's forecast is better than null ones.
+        """Until all blocks are loaded, the predecessor's forecast is better than null ones.
 
         The predecessor may have served a change of detectors, which no forecast may take back.
         """
@@ -187,8 +187,9 @@ class ReplicaRole(RoleListener):
             self._inherited_ids = self._channel.call_method(Replica.get_inherited_detectors)
             self._start_time = epoch, read_monotonic() + LOADING_DELAY_S
         # With unknown detectors, this replica's server is still reading the changed files.
-        is_behind = self._loading_fault or self._inherited_ids not in self._known_ids
-        if is_behind and self._inherited_ids and read_monotonic() < self._start_time[1]:
+        is_behind = self._inherited_ids not in self._known_ids
+        is_behind &= read_monotonic() < self._start_time[1]
+        if self._inherited_ids and (self._loading_fault or is_behind):
             return False
         return self._can_start_engine(configuration)
 

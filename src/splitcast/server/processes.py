@@ -101,7 +101,7 @@ def _run_child(
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # the server stops its children
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
     signal.signal(signal.SIGIO, signal.SIG_DFL)
-    signal.pthread_sigmask(signal.SIG_SETMASK, [signal.SIGIO])  # see Maintenance.run_passes
+    signal.pthread_sigmask(signal.SIG_SETMASK, [signal.SIGIO])  # see Maintenance.follow_changes
     function(*arguments)
     os._exit(0)
 

@@ -16,6 +16,7 @@ from splitcast.ipc.shared_record import SharedRecord
 from splitcast.server.processes import fork_process, start_process
 from splitcast.system.clocks import read_monotonic
 from splitcast.system.priority import WorkerPriority, lower_thread_priority
+from splitcast.system.process_state import inspect_process
 
 MIN_RESTART_DELAY_S = 0.05
 MAX_RESTART_DELAY_S = 5.0  # also the uptime after which the delay is reset
@@ -91,7 +92,7 @@ class WorkerSupervisor:
         if version != self._seen_version or self.pid is None:
             self._seen_version, self._blocked_count, self._silence_cpu_s = version, 0, None
         else:
-            states, cpu_s = _inspect_process(self.pid)
+            states, cpu_s = inspect_process(self.pid)
             is_waiting = not states.isdisjoint((b"R", b"D"))
             self._blocked_count = (
                 0 if is_waiting or channel.is_answering else self._blocked_count + 1
@@ -110,7 +111,7 @@ class WorkerSupervisor:
 
     def is_worker_starved(self) -> bool:
         """Return whether it was runnable at the last call too, and has hardly run since."""
-        states, cpu_s = _inspect_process(self.pid) if self.pid else (set(), 0.0)
+        states, cpu_s = inspect_process(self.pid) if self.pid else (set(), 0.0)
         now, previous = read_monotonic(), self._runnable_sample
         self._runnable_sample = (now, cpu_s) if b"R" in states else None
         if not (previous and self._runnable_sample) or now - previous[0] > MAX_SAMPLE_AGE_S:
@@ -151,15 +152,3 @@ class WorkerSupervisor:
                 return os.waitstatus_to_exitcode(wait_status)
             await asyncio.sleep(REAP_POLL_PERIOD_S)
         return 0
-
-
-def _inspect_process(pid: int) -> tuple[set[bytes], float]:
-    """Return the threads' states (R: runnable; D: waits for the disk), and the CPU time of all."""
-    states, tick_count = set(), 0
-    with suppress(OSError):  # a thread has ended
-        for path in Path(f"/proc/{pid}/task").iterdir():
-            fields = (path / "stat").read_bytes().rpartition(b")")[2].split()
-            states.add(fields[0])
-            tick_count += int(fields[11]) + int(fields[12])
-        return states, tick_count / os.sysconf("SC_CLK_TCK")
-    return {b"R"}, 0.0

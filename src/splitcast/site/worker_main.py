@@ -109,7 +109,8 @@ def _run_worker(channel: Channel, arguments: WorkerArguments) -> None:
     channel.add_target(worker)
     channel.send_notification(ServerInterface.report_start)
     start_worker_thread = partial(start_thread, handle_failure)
-    start_worker_thread("readings", worker.maintain_readings)
+    for name, function in worker.maintenance.list_threads().items():
+        start_worker_thread(name, function)
     archiver = start_worker_thread("archive", worker.recorder.run_writer)
     prioritize_step_thread()
     worker.run_steps()

@@ -3,10 +3,12 @@
 import time
 from dataclasses import dataclass, field
 
+import numpy as np
+
 from splitcast.history.history import History
 from splitcast.protocol.clock import compute_phase
 from splitcast.schema.readings import ReadingBlock
-from splitcast.schema.time_grid import DAY_S, HOUR_S
+from splitcast.schema.time_grid import HOUR_S
 from splitcast.worker.history_file import HistoryFile
 
 SAVE_PERIOD_S = 2 * HOUR_S  # of readings, which a restart must screen again
@@ -15,15 +17,55 @@ MIN_SAVE_PERIOD_S = 60.0  # of the clock, for a replay
 
 @dataclass
 class BlockState:
-    """What the loaders that share a block know about it, beside its readings."""
+    """The follower writes a block's readings from `live_start` on, and the queue the earlier ones.
+
+    `live_start` only grows, so a value that the queue has read never replaces a later live one.
+    An index is that of a chunk of the store.
+    """
 
     file: HistoryFile
-    is_outdated: bool = False  # it must be built again
-    pending: list[ReadingBlock] = field(default_factory=list)  # for a copy, oldest write first
+    live_start: int = 0
+    changed_indexes: set[int] = field(default_factory=set)  # which the queue must compare
+    compared_indexes: set[int] = field(default_factory=set)  # which it is comparing now
+    pending: dict[int, ReadingBlock] = field(default_factory=dict)  # the differing rows, by index
+    pending_value_count: int = 0
+    awaited_timestamp: int = 0  # of a queued reading that was newer than all of the site's
+    needs_build: bool = False  # from the store; a build that is running does not count
+    is_building: bool = False
+    has_failed_builder: bool = False  # so the next build runs in the worker
+    needs_save: bool = False
     saved_timestamp: int | None = None  # its latest_timestamp at the last save
     save_time: float = -MIN_SAVE_PERIOD_S  # monotonic
     has_failed_save: bool = False  # the last one
     deferral_start: tuple[int, float] | None = None  # the block's version, and a monotonic time
+
+    @property
+    def is_outdated(self) -> bool:
+        return self.needs_build or self.is_building
+
+    @property
+    def has_backlog(self) -> bool:
+        """The fields are read in the order in which a change passes through them."""
+        is_queued = bool(self.changed_indexes or self.compared_indexes or self.pending)
+        return is_queued or self.is_outdated
+
+    def advance_live_start(self, block: History, max_age_s: int) -> int:
+        self.live_start = max(self.live_start, (block.latest_timestamp or 0) - max_age_s)
+        return self.live_start
+
+    def replace_pending(self, indexes: range, changes: ReadingBlock, chunk_span_s: int) -> None:
+        """`changes` are all differing rows of the chunks `indexes`."""
+        self.remove_pending([index for index in indexes if index in self.pending])
+        row_indexes = changes.timestamps // chunk_span_s
+        for index in np.unique(row_indexes).tolist():
+            rows = row_indexes == index
+            values = {quantity: array[rows] for quantity, array in changes.values.items()}
+            part = ReadingBlock(changes.timestamps[rows], changes.detector_ids, values)
+            self.pending[index] = part
+            self.pending_value_count += _count_values(part)
+
+    def remove_pending(self, indexes: list[int]) -> None:
+        self.pending_value_count -= sum(_count_values(self.pending.pop(x)) for x in indexes)
 
     def observe_deferral(self, block: History, now: float) -> float:
         """Return the seconds for which these calls have seen deferred readings of one version."""
@@ -34,30 +76,14 @@ class BlockState:
         return now - self.deferral_start[1]
 
     def is_save_due(self, latest: int | None) -> bool:
-        if latest is None or latest == self.saved_timestamp:
+        if latest is None or self.is_outdated:
             return False
+        if self.needs_save or latest == self.saved_timestamp:
+            return self.needs_save
         offset_s = SAVE_PERIOD_S * compute_phase(self.file.index_path.name)
         periods = {(x + offset_s) // SAVE_PERIOD_S for x in (latest, self.saved_timestamp or 0)}
         return len(periods) > 1 and time.monotonic() >= self.save_time + MIN_SAVE_PERIOD_S
 
-    def add_pending_readings(self, block: History) -> None:
-        """They stay in `pending` until the block has them."""
-        pending = self.pending
-        items = list(pending)
-        if not self.is_outdated:
-            # The condition is tested with the block locked. A new build of it replaces the list.
-            block.add_old_blocks(item for item in items if self.pending is pending)
-        del pending[: len(items)]
 
-
-def is_near(readings: ReadingBlock, timestamp: int) -> bool:
-    return bool((abs(readings.timestamps - timestamp) <= DAY_S).all())
-
-
-def have_common_time(first: ReadingBlock, second: ReadingBlock) -> bool:
-    times, others = first.timestamps, second.timestamps
-    return bool(len(times) and len(others) and times[0] <= others[-1] and others[0] <= times[-1])
-
-
-def count_values(readings: ReadingBlock) -> int:
+def _count_values(readings: ReadingBlock) -> int:
     return sum(array.size for array in readings.values.values())

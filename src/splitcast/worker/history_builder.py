@@ -9,11 +9,10 @@ import os
 import signal
 import sys
 import time
-from collections.abc import Callable, Generator, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing
 from functools import partial
-from itertools import islice
 from pathlib import Path
 from typing import Literal
 
@@ -31,15 +30,15 @@ from splitcast.storage.readings.records import ChunkDigests
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.system.memory_file import create_memory_file
 from splitcast.system.priority import end_with_parent
+from splitcast.system.process_state import ProgressWatchdog
 from splitcast.system.tuning import configure_process
 from splitcast.worker.history_file import HistoryFile, compute_code_digest
 from splitcast.worker.history_reader import (
-    compare_chunks,
+    SpanReader,
     find_window_times,
     get_loadable_end,
     list_chunk_indexes,
     read_settled_digests,
-    read_spans,
 )
 from splitcast.worker.screening_file import ScreeningFile
 
@@ -47,6 +46,7 @@ BATCH_BLOCK_COUNT = 20  # that share one pass over the store; each needs 32 MB u
 MAX_PROCESS_COUNT = 8
 MIN_EXPORTED_BLOCK_COUNT = 8  # the worker writes the screening file of fewer within a second
 POLL_PERIOD_S = 0.25
+STALL_TIMEOUT_S = 15.0  # above the wait for another process that generates the machine code
 HEAP_BLOCK_BYTES = 9 << 20  # above the size of a chunk of 20,000 detectors
 
 
@@ -61,7 +61,6 @@ class _Job(Struct):
     blocks: list[tuple[tuple[str, ...], dict[str, str], list[list[int]]]]  # ids, aliases, nearby
     task: Task
     code_digest: bytes
-    chunk_digests: ChunkDigests  # of the chunks that the files of a "screen" task have
 
 
 def build_blocks(
@@ -77,8 +76,9 @@ def build_blocks(
         screening_file.restore_snapshots(batch, site_ids)
         times = find_window_times(store, batch[0].parameters.history_days, get_loadable_end())
         digests = read_settled_digests(store, times)
-        for _, parts in read_spans(store, batch, list_chunk_indexes(store, times), times):
-            for block, part in zip(batch, parts, strict=True):
+        reader = SpanReader(store, batch)
+        for run in reader.list_runs(list_chunk_indexes(store, times)):
+            for block, part in zip(batch, reader.read_run(run, times)[1], strict=True):
                 block.add_unscreened_readings(part)
             after_span()
         while batch:
@@ -108,34 +108,41 @@ def derive_block(
     return derived
 
 
-def run_builder_processes(
-    state_directory: Path,
-    site_ids: tuple[str, ...],
-    blocks: Sequence[History],
-    task: Task = "build",
-    chunk_digests: ChunkDigests | None = None,
-) -> Generator[bool, None, None]:
-    """Write the files of `blocks` in child processes. Yield every POLL_PERIOD_S until they end.
+class BuilderProcesses:
+    """The children that do one task for `blocks`. They end with the thread that starts them."""
 
-    Each result is whether all of them have succeeded.
-    """
-    count = min(len(os.sched_getaffinity(0)), MAX_PROCESS_COUNT, len(blocks))
-    pids, success_count = [], 0
-    pin_release()  # which a site has done at its start
-    try:
-        with suppress(OSError):
+    def __init__(
+        self,
+        state_directory: Path,
+        site_ids: tuple[str, ...],
+        blocks: Sequence[History],
+        task: Task = "build",
+    ) -> None:
+        max_count = 1 if task == "export" else min(len(os.sched_getaffinity(0)), MAX_PROCESS_COUNT)
+        count = min(max_count, len(blocks))
+        self.has_failure = False
+        self._watchdogs: dict[int, ProgressWatchdog] = {}  # by pid
+        pin_release()  # which a site has done at its start
+        try:
             for index in range(count):
-                part = blocks[index::count]
-                pids.append(_spawn_builder(state_directory, site_ids, part, task, chunk_digests))
-        yield False
-        while pids:
-            time.sleep(POLL_PERIOD_S)
-            statuses = dict(os.waitpid(pid, os.WNOHANG) for pid in pids)
-            success_count += sum(statuses.get(pid) == 0 for pid in pids)
-            pids = [pid for pid in pids if pid not in statuses]
-            yield success_count == count
-    finally:
-        for pid in pids:
+                pid = _spawn_builder(state_directory, site_ids, blocks[index::count], task)
+                self._watchdogs[pid] = ProgressWatchdog(pid, STALL_TIMEOUT_S)
+        except OSError:
+            self.has_failure = True
+
+    def poll_processes(self) -> bool:
+        """Reap those that have ended, and kill stalled ones. Return whether any is left."""
+        for pid, watchdog in [*self._watchdogs.items()]:
+            if (result := os.waitpid(pid, os.WNOHANG))[0]:
+                self.has_failure |= result[1] != 0
+                del self._watchdogs[pid]
+            elif watchdog.is_stalled():
+                os.kill(pid, signal.SIGKILL)
+        return bool(self._watchdogs)
+
+    def close(self) -> None:
+        while self._watchdogs:
+            pid, _ = self._watchdogs.popitem()
             os.kill(pid, signal.SIGKILL)
             os.waitpid(pid, 0)
 
@@ -147,9 +154,10 @@ def save_snapshots_in_process(state_directory: Path, history: SiteHistory) -> bo
     """
     if len(history.blocks) < MIN_EXPORTED_BLOCK_COUNT:
         return False
-    pin_release()
-    pid = _spawn_builder(state_directory, history.detector_ids, history.blocks, "export")
-    if os.waitpid(pid, 0)[1]:
+    builders = BuilderProcesses(state_directory, history.detector_ids, history.blocks, "export")
+    while builders.poll_processes():
+        time.sleep(POLL_PERIOD_S)
+    if builders.has_failure:
         return False
     for block in history.blocks:
         block.mark_days_saved()
@@ -161,12 +169,10 @@ def _spawn_builder(
     site_ids: tuple[str, ...],
     blocks: Sequence[History],
     task: Task,
-    chunk_digests: ChunkDigests | None = None,
 ) -> int:
     items = [(block.detector_ids, block.aliases, block.nearby.tolist()) for block in blocks]
     parameters, annotations = blocks[0].parameters, blocks[0].annotations
-    digests = compute_code_digest(), chunk_digests or {}
-    job = _Job(parameters, annotations, site_ids, items, task, *digests)
+    job = _Job(parameters, annotations, site_ids, items, task, compute_code_digest())
     content = msgpack.encode(job)
     with open(create_memory_file("splitcast-history", len(content)), "wb", 0) as file:
         file.write(content)
@@ -187,7 +193,8 @@ def _run_job(state_directory: Path, job: _Job) -> None:
         if job.task == "export":
             ScreeningFile(state_directory, store).save_snapshots(map(_screen_block, loaded))
             return
-        screened = _complete_blocks(store, loaded, job)
+        # The worker knows which chunks a derived block has, and saves their digests later.
+        screened: Iterator[tuple[History, ChunkDigests]] = ((_screen_block(x), {}) for x in loaded)
         if job.task == "build":
             screened = build_blocks(store, job.site_ids, blocks, lambda: None)
         with ThreadPoolExecutor(1) as executor:  # the next block is screened during a flush
@@ -206,20 +213,6 @@ def _load_block(file: HistoryFile, block: History) -> History:
 def _screen_block(block: History) -> History:
     block.screen_readings()  # a file may have derived readings
     return block
-
-
-def _complete_blocks(
-    store: ReadingStore, blocks: Iterator[History], job: _Job
-) -> Iterator[tuple[History, ChunkDigests]]:
-    """Add the readings that derived `blocks` lack, such as an import, and screen them once."""
-    while batch := list(islice(blocks, BATCH_BLOCK_COUNT)):
-        digests, day_count = dict.fromkeys(batch, job.chunk_digests), job.parameters.history_days
-        for block, changes in compare_chunks(store, day_count, digests, lambda: None):
-            if changes is None:
-                raise SplitcastError("a derived block has a reading that the store lacks")
-            block.add_unscreened_readings(changes)
-        # Without digests, a start compares every chunk. Some may have a new detector's readings.
-        yield from ((_screen_block(block), {}) for block in batch)
 
 
 if __name__ == "__main__":

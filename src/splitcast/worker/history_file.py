@@ -89,10 +89,10 @@ class HistoryFile:
         `code_digest` is the worker's `compute_code_digest`, if this process is a child of it.
         """
         self._is_read_only, self._code_digest = is_read_only, code_digest
-        name = xxhash.xxh3_128_hexdigest(msgpack.encode(block.detector_ids))
+        scope = block.parameters, block.detector_ids, block.aliases
+        name = xxhash.xxh3_128_hexdigest(msgpack.encode(scope))
         self._data_path = state_directory / HISTORY_DIRECTORY / f"{name}.data"
         self.index_path = self._data_path.with_suffix(".index")
-        self.has_current_context = False  # the last loaded readings had its annotations and links
         self._mapped: tuple[io.FileIO, _Index] | None = None
 
     def verify_files(self, block: History) -> VerifiedFile | None:
@@ -126,16 +126,16 @@ class HistoryFile:
             readings = _map_readings(file, index, block.grid)
         except OSError:
             return None
-
-        def exchange(empty: ScreenedReadings) -> ScreenedReadings:
-            saved, current = readings.screener, empty.screener
-            self.has_current_context = saved.periods == current.periods
-            self.has_current_context &= np.array_equal(saved.nearby, current.nearby)
-            return readings
-
-        block.exchange_readings(exchange)
+        block.exchange_readings(lambda _: readings)
         self._mapped = file, index
         return index.chunk_digests
+
+    def is_mapping_intact(self) -> bool:
+        """Call it before a save or a copy, either of which would give damage a new checksum."""
+        if self._mapped is None:
+            return True
+        file, index = self._mapped
+        return _verify_extents(file, [*index.ring_extents, *index.other_extents])
 
     def save_readings(self, block: History, chunk_digests: ChunkDigests) -> None:
         """Write the readings of `block`, and replace them by a mapping of the file."""

@@ -63,8 +63,10 @@ class RecordPublisher:
         prepared = publisher.refresh_publication(now, wall, keeps_readings) if network else None
         # A new engine forecasts a few blocks at a time. Its predecessor's forecast has all of them.
         is_new = runtime.engine is not self._published_engine
-        if is_new and prepared and prepared.inputs.encoding.lacks_loaded_block:
-            prepared = None
+        if is_new and prepared:
+            encoding, has_forecast = prepared.inputs.encoding, self._writer.publication.fallback
+            if encoding.lacks_loaded_block or (has_forecast and not all(encoding.live.blocks)):
+                prepared = None
         if network and prepared:
             self._published_engine = runtime.engine
             publication = self._build_publication(prepared, network, now)

@@ -4,10 +4,11 @@ import dataclasses
 import gc
 import logging
 import socket
+import threading
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
 
@@ -21,6 +22,7 @@ from splitcast.errors import StorageError
 from splitcast.protocol.clock import compute_phase
 from splitcast.region.manifest import Manifest, get_published_manifest
 from splitcast.schema.forecast import Forecast
+from splitcast.schema.region_parameters import RegionParameters
 from splitcast.schema.status import SiteStatus
 from splitcast.settings.site_configuration import SiteConfiguration
 from splitcast.storage.readings.store import ReadingStore
@@ -30,7 +32,7 @@ from splitcast.system.foreground import leave_foreground, run_in_foreground, tak
 from splitcast.system.priority import CpuWaitClock
 from splitcast.transport.network import PeerNetwork, open_listener
 from splitcast.worker.fencing import create_incarnation
-from splitcast.worker.history_loader import HistoryLoader, create_history_loader, load_annotations
+from splitcast.worker.history_loader import PreparedHistory, create_history_loader
 
 # At the end of each interval. It must contain a publication, of which there is one per second.
 MIN_RECORDING_WINDOW_S = 3.0
@@ -38,10 +40,19 @@ MIN_RECORDING_WINDOW_S = 3.0
 logger = logging.getLogger(__name__)
 
 
-def _get_history_settings(manifest: Manifest, site_id: str) -> tuple[object, ...]:
-    """Return the parts of `manifest` whose change requires work on the history or the slots."""
+class _HistorySettings(NamedTuple):
+    """The parts of a manifest whose change requires work on the history or the slots."""
+
+    parameters: RegionParameters
+    detector_ids: tuple[str, ...]
+    links: object
+    published_ids: list[tuple[str, ...]]
+
+
+def _get_history_settings(manifest: Manifest, site_id: str) -> _HistorySettings:
     published = [site.detectors for site in get_published_manifest(manifest).sites.values()]
-    return manifest.parameters, manifest.sites[site_id].detectors, manifest.links, published
+    detector_ids = manifest.sites[site_id].detectors
+    return _HistorySettings(manifest.parameters, detector_ids, manifest.links, published)
 
 
 def _build_engine_options(configuration: SiteConfiguration, epoch: int) -> EngineOptions:
@@ -78,11 +89,10 @@ class SiteRuntime:
         self._readings = readings
         self._state_directory = configuration.state_directory
         self._history_thread = ThreadPoolExecutor(1, "history")
-        self._next_loader: tuple[tuple[object, ...], Future[HistoryLoader]] | None = None
-        # A replaced history is served until the engine has published a step with the new one.
-        self._serving_loader = self.loader = create_history_loader(configuration, self._readings)
+        self._preparation: tuple[_HistorySettings, Future[PreparedHistory]] | None = None
+        self._obsolete_event = threading.Event()  # for the jobs whose result is no longer needed
+        self.loader = create_history_loader(configuration, self._readings)
         self.loader.start_reading_files()  # which mostly needs no GIL, unlike the engine's start
-        self._cleaned_loader: HistoryLoader | None = None
         self._has_replaced_engine = False  # that `free_replaced_engine` has not freed
         self.detector_flags: dict[str, list[str]] = {}  # of a recently served forecast
         self.writing_thread_ids: set[int] = set()  # which are storing or loading readings
@@ -109,7 +119,7 @@ class SiteRuntime:
         self, configuration: SiteConfiguration, steps: StepStore, epoch: int
     ) -> None:
         """Continue from the last step in `steps`, with a new incarnation and an empty bucket."""
-        self._checkpoints, self._serving_loader = steps, self.loader
+        self._checkpoints, self.loader.served_history = steps, self.loader.history
         self.engine = self._create_engine(configuration, epoch)
         self._has_replaced_engine = True
         listener = open_listener(configuration.settings)
@@ -136,59 +146,50 @@ class SiteRuntime:
     @property
     def has_outdated_detectors(self) -> bool:
         """Whether the history that is being prepared has other detectors than the engine's."""
-        if self._next_loader is None:
+        if (preparation := self._preparation) is None:
             return False
-        _, detector_ids, *_ = self._next_loader[0]
-        return detector_ids != self.engine.manifest.sites[self.engine.site_id].detectors
+        return preparation[0].detector_ids != self.loader.history.detector_ids
 
-    def prepare_history(self, configuration: SiteConfiguration) -> Future[HistoryLoader] | None:
+    def prepare_history(self, configuration: SiteConfiguration) -> Future[PreparedHistory] | None:
         """Start to load the new history that `configuration` needs, if any, on another thread."""
         settings = _get_history_settings(configuration.manifest, configuration.site_id)
+        if self._preparation and self._preparation[0] == settings:
+            return self._preparation[1]
+        previous = self._preparation
+        if previous and previous[0][:3] != settings[:3]:  # otherwise the next job reuses its blocks
+            self._obsolete_event.set()
+            self._obsolete_event = threading.Event()
         if settings == _get_history_settings(self.engine.manifest, configuration.site_id):
-            self._next_loader = None
+            self._preparation = None
+            if previous:
+                self._history_thread.submit(self.loader.discard_prepared_history)
             return None
-        if self._next_loader is None or self._next_loader[0] != settings:
-            future = self._history_thread.submit(self._load_history, configuration)
-            self._next_loader = settings, future
-        return self._next_loader[1]
+        future = self._history_thread.submit(
+            self._load_history, configuration, self._obsolete_event
+        )
+        self._preparation = settings, future
+        return future
 
     def reconfigure(self, configuration: SiteConfiguration) -> None:
         """The engine and its connections stay, unless the batches get other samples."""
-        engine, manifest, loader = self.engine, configuration.manifest, self.loader
+        engine, loader, prepared = self.engine, self.loader, None
         options = _build_engine_options(configuration, engine.options.epoch)
         self.recorder.configuration = configuration
         if future := self.prepare_history(configuration):
-            self._next_loader = None
-            loader = future.result()
-            loader.load_recent_writes()  # the next maintenance loads any other change
-            load_annotations(loader.history, configuration)
+            self._preparation = None
+            prepared = future.result()
         edge_digest = engine.exchange.get_edge_digest()
+        history = prepared.history if prepared else loader.history
         with run_in_foreground():
-            engine.reconfigure(manifest, loader.history, options, read_instant())
-        self.loader = loader
-        if engine.publisher.snapshot:
-            self._serving_loader = loader
+            engine.reconfigure(configuration.manifest, history, options, read_instant())
+        if prepared:
+            loader.adopt_history(prepared)
+        if engine.publisher.snapshot or not self.network:
+            loader.served_history = history
         if network := self.network:
             if edge_digest != engine.exchange.get_edge_digest():
                 network.machine.close_connections(list(network.edges), read_instant())
             network.reconfigure(configuration)
-
-    def load_readings(self) -> None:
-        for loader in {self._serving_loader, self.loader}:
-            loader.load_changes()
-
-    def load_recent_writes(self) -> bool:
-        return False not in {x.load_recent_writes() for x in {self._serving_loader, self.loader}}
-
-    def update_history(self) -> None:
-        """Load, build and save the blocks that need it. It may take long."""
-        loader, next_loader = self.loader, self._next_loader
-        loader.update_blocks()
-        loader.screen_overdue_blocks()
-        loader.save_due_blocks()
-        if next_loader is None and loader is not self._cleaned_loader:
-            self._cleaned_loader = loader
-            loader.delete_unused_files()
 
     def get_forecast(self) -> Forecast | None:
         publisher = self.engine.serving_publisher
@@ -217,7 +218,7 @@ class SiteRuntime:
         if is_slow:
             engine.renew_inputs(read_instant())
         if engine.publisher.snapshot:
-            self._serving_loader = self.loader
+            self.loader.served_history = self.loader.history
             if not was_serving:
                 logger.info("serving forecasts", extra={"step": engine.checkpoint.step})
 
@@ -251,19 +252,15 @@ class SiteRuntime:
                 neighbor.connection = "not_approved"
         return status
 
-    def _load_history(self, configuration: SiteConfiguration) -> HistoryLoader:
-        """Only the blocks whose detectors or links have changed are screened again."""
-        loader = create_history_loader(configuration, self._readings, self.loader)
-        if loader is not self.loader:
-            loader.load_new_blocks(self.loader)
-        loader.history.set_links(configuration.manifest.links)
-        load_annotations(loader.history, configuration)
-        partition = tuple(block.detector_ids for block in loader.history.blocks)
+    def _load_history(
+        self, configuration: SiteConfiguration, obsolete_event: threading.Event
+    ) -> PreparedHistory:
+        """Only the blocks whose detectors have changed are screened before it is adopted."""
+        prepared = self.loader.prepare_history(configuration, obsolete_event.is_set)
+        partition = tuple(block.detector_ids for block in prepared.history.blocks)
         with take_turn():
             self.engine.model.prepare_layout(configuration.manifest, partition)
-        if loader is not self.loader:
-            loader.continue_from(self.loader)
-        return loader
+        return prepared
 
     def _create_engine(self, configuration: SiteConfiguration, epoch: int) -> Engine:
         engine = Engine(

@@ -40,7 +40,7 @@ RECONFIGURATION_RETRY_PERIOD_S = 10.0
 
 
 class Worker(WorkerInterface):
-    """Owns the stores and the engine. `run_steps` and `maintain_readings` each need a thread."""
+    """Owns the stores and the engine. `run_steps` and the `maintenance` need threads."""
 
     def __init__(
         self,
@@ -79,6 +79,13 @@ class Worker(WorkerInterface):
             )
         )
         self._failures: dict[str, Problem] = {}  # by code
+        self.maintenance = Maintenance(
+            self._backend,
+            self._runtime,
+            self._readings,
+            self._monitor,
+            self._finish_maintenance_pass,
+        )
         self._publisher = RecordPublisher(publication_record, self._runtime, self._build_status)
         self.recorder = self._runtime.recorder
         self.is_stopping = False
@@ -110,13 +117,9 @@ class Worker(WorkerInterface):
         """Run until `is_stopping` is set. Only this thread uses the engine."""
         while not self.is_stopping:
             self._loop.run_pass()
-            self._sources.start_sources()  # a pass of the maintenance may take minutes
+            self._sources.start_sources()
         self._runtime.recording_delay_s = 0  # the current origin has been served
         self._publisher.publish_state()
-
-    def maintain_readings(self) -> None:
-        maintenance = Maintenance(self._backend, self._runtime, self._readings, self._monitor)
-        maintenance.run_passes(self._failures, self._finish_maintenance_pass)
 
     def _finish_maintenance_pass(self) -> None:
         self._publisher.expire_status()
@@ -145,6 +148,7 @@ class Worker(WorkerInterface):
         self._monitor.extend_status(status)
         self._backend.screening.extend_status(status)
         status.add_problems([*self._failures.values(), *self.recorder.list_problems()])
+        status.add_problems(self.maintenance.list_problems())
         status.add_problems(self._sources.list_problems())
         return status
 
@@ -169,7 +173,7 @@ class Worker(WorkerInterface):
                     )
                 else:
                     self._runtime.reconfigure(configuration)
-                    request_maintenance()  # a new history may lack the last post or annotation
+                    request_maintenance()  # the problems may be those of the previous history
             except (SplitcastError, OSError):
                 configuration = apply_access_settings(
                     self._backend.configuration, configuration.settings

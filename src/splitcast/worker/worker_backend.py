@@ -26,7 +26,6 @@ from splitcast.system.tuning import SwitchInterval
 from splitcast.worker.command_writer import CommandWriter, LocalCommandWriter
 from splitcast.worker.endpoints.routes import answer_worker_request
 from splitcast.worker.group_commit import GroupCommitter
-from splitcast.worker.history_loader import MIN_SCATTERED_BLOCK_COUNT
 from splitcast.worker.monitors.screening_monitor import ScreeningMonitor
 from splitcast.worker.period_guard import PeriodGuard
 from splitcast.worker.post_reporter import PostReporter
@@ -34,7 +33,7 @@ from splitcast.worker.runtime import SiteRuntime
 from splitcast.worker.screening_file import ScreeningFile
 from splitcast.worker.step_role import StepRole
 
-LOAD_TIMEOUT_S = 1.0
+LOAD_TIMEOUT_S, QUERY_TIMEOUT_S = 1.0, 3.0  # for the screening of a small site's past
 MIN_BURST_POST_COUNT = 3  # concurrent ones, which a large site acknowledges before it loads them
 MAX_BURST_DELAY_S = 1.0  # of a load, after each of which all blocks may need a new forecast
 BURST_POLL_PERIOD_S = 0.02
@@ -68,11 +67,8 @@ class WorkerBackend:
         period_guard = PeriodGuard(self.get_history, self.read_blocks, update_annotations)
         self.switch_interval = SwitchInterval()
         screening_file = ScreeningFile(configuration.state_directory, readings)
-        self.screening = ScreeningMonitor(configuration.directory, screening_file, self.get_history)
-        self._loading_thread = futures.ThreadPoolExecutor(
-            2, "loading"
-        )  # one may screen old readings
-        self._recent_thread = futures.ThreadPoolExecutor(1, "recent")  # which waits for no load
+        self.screening = ScreeningMonitor(configuration.directory, screening_file, runtime.loader)
+        self._recent_thread = futures.ThreadPoolExecutor(1, "recent")
         self._posting_thread_ids: set[int] = set()  # which may still be parsing
         self._is_load_queued = False  # on that thread, and it has not begun
         observer = PostReporter(channel, period_guard, self.get_history)
@@ -96,7 +92,8 @@ class WorkerBackend:
 
     def answer_request(self, request: Request) -> bytes:
         if self.role and request.method in (b"GET", b"HEAD"):
-            self._runtime.load_readings()  # a replica may only now have applied old commands
+            self._runtime.loader.load_changes()  # it may only now have applied old commands
+            self._runtime.loader.wait_for_screening(QUERY_TIMEOUT_S)
             if self._runtime.network is None:  # a follower has no steps that screen its blocks
                 for block in self.get_history().blocks:
                     block.screen_deferred_readings()
@@ -126,6 +123,7 @@ class WorkerBackend:
     def update_file(self, name: str, transform: Callable[[bytes], bytes]) -> None:
         self.writer.update_file(name, transform, _JOB_ID.get())
         self.screening.apply_annotations()
+        self._runtime.loader.wait_for_screening(LOAD_TIMEOUT_S)
 
     def preview_operation(self, operation: Operation) -> OperationResult:
         return self._readings.preview_operation(self._add_aliases(operation))
@@ -139,19 +137,20 @@ class WorkerBackend:
             if result is None:  # replicated commands wait for their round trips concurrently
                 result = self.writer.apply_operation(operation, _JOB_ID.get())
             _JOB_ID.set(0)
-            version = self._readings.written_version
-            if len(self.get_history().blocks) >= MIN_SCATTERED_BLOCK_COUNT and self._is_burst():
+            loader, version = self._runtime.loader, self._readings.written_version
+            if not loader.has_few_blocks and self._is_burst():
                 if not self._is_load_queued:
                     self._is_load_queued = True
                     self._recent_thread.submit(self._load_burst, time.monotonic())
                 return result
-            is_loaded = self._runtime.load_recent_writes()
+            is_loaded = loader.load_recent_writes()
         finally:
             self._runtime.writing_thread_ids.discard(thread_id)
-        if not is_loaded:
-            # The loader may be busy with an import, and the readings are durable without it.
-            futures.wait([self._loading_thread.submit(self._runtime.load_readings)], LOAD_TIMEOUT_S)
-        self._observe_load(version, is_loaded)
+        if not is_loaded:  # the readings are durable, even if this takes longer
+            futures.wait([self._recent_thread.submit(self._load_changes)], LOAD_TIMEOUT_S)
+        if loader.queued_version >= version:
+            loader.wait_for_screening(LOAD_TIMEOUT_S)
+        self._observe_load(version)
         return result
 
     def _apply_locally(self, operations: list[Operation]) -> Sequence[OperationResult | None]:
@@ -171,14 +170,11 @@ class WorkerBackend:
             time.sleep(BURST_POLL_PERIOD_S)
         self._is_load_queued = False
         version = self._readings.written_version
-        is_loaded = self._runtime.load_recent_writes()
-        if not self._runtime.loader.has_version(version):  # the store keeps only its newest writes
-            self._loading_thread.submit(self._runtime.load_readings)
-        self._observe_load(version, is_loaded)
+        self._load_changes()
+        self._observe_load(version)
 
-    def _observe_load(self, version: int, is_loaded: bool) -> None:
-        # `is_loaded` is true too if a concurrent post has overtaken one that is still missing.
-        if is_loaded and self._runtime.loader.has_version(version):
+    def _observe_load(self, version: int) -> None:
+        if self._runtime.loader.has_version(version):
             self.live_write_time = self.live_write_time or time.monotonic()
         else:
             request_maintenance()
@@ -189,8 +185,9 @@ class WorkerBackend:
             self._recent_thread.submit(self._load_changes)
 
     def _load_changes(self) -> None:
-        if not self._runtime.load_recent_writes():
-            self._loading_thread.submit(self._runtime.load_readings)
+        """The thread that follows the store repeats a failed load, and reports it."""
+        if not self._runtime.loader.load_recent_writes():
+            self._runtime.loader.load_changes()
 
     def _add_aliases(self, operation: Operation) -> Operation:
         """A post gets those of its own detectors only, which keeps a small one small."""

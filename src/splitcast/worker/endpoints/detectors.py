@@ -1,14 +1,17 @@
 """GET /v1/detectors and /v1/actuals: what the site's detectors are, and what they measure now."""
 
 from datetime import UTC, datetime
+from http import HTTPStatus
 from typing import Annotated
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import asdict
 
+from splitcast.history.site_history import SiteHistory
 from splitcast.history.suspects import Reason, rank_suspects
 from splitcast.http.endpoint import Endpoint
+from splitcast.http.responses import RETRY_HEADER, HttpError
 from splitcast.region.detector_details import DetectorDetails, read_detector_details
 from splitcast.region.display_unit import DisplayUnit, get_display_unit
 from splitcast.schema.descriptions import describe
@@ -83,7 +86,7 @@ def list_detectors(call: Call) -> DetectorList:
             longitude=longitude,
             **asdict(details.get(detector_id, DetectorDetails())),
         )
-    history = call.backend.get_history()
+    history = _get_served_history(call)
     origin = call.backend.get_origin()
     starts = history.find_flag_starts(origin, call.backend.get_detector_flags())
     return DetectorList(
@@ -118,7 +121,7 @@ def list_detectors(call: Call) -> DetectorList:
 
 
 def get_actuals(call: Call) -> Actuals:
-    history, origin = call.backend.get_history(), call.backend.get_origin()
+    history, origin = _get_served_history(call), call.backend.get_origin()
     interval_s, margin = history.grid.interval_s, history.grid.rows_per_bin - 1
     ages = np.arange(-margin, ACTUAL_BIN_COUNT * history.grid.rows_per_bin)  # in intervals
     means = history.read_actuals(origin - interval_s * ages)
@@ -133,6 +136,17 @@ def get_actuals(call: Call) -> Actuals:
         for column in np.flatnonzero(mean_ages).tolist()
     }
     return Actuals(datetime.fromtimestamp(origin, UTC), actuals, ages_s)
+
+
+def _get_served_history(call: Call) -> SiteHistory:
+    """A forecast of another replica or an earlier worker may have blocks that this one lacks."""
+    history = call.backend.get_history()
+    if unloaded := [block for block in history.blocks if not block.is_loaded]:
+        null_ids = {*call.backend.get_detector_flags().get("warming_up", ())}
+        if not all(null_ids.issuperset(block.detector_ids) for block in unloaded):
+            message = "the site is still screening its history; repeat the request"
+            raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
+    return history
 
 
 ENDPOINTS = [

@@ -1,7 +1,9 @@
 """Connects a running site's screening to its operator: annotations in, problems out."""
 
+import math
 import threading
-from collections.abc import Callable, Iterator, Sequence
+import time
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from splitcast.errors import InputError
@@ -14,17 +16,21 @@ from splitcast.schema.status import SiteStatus
 from splitcast.settings.annotations import ANNOTATIONS_FILE, Annotation, read_annotations
 from splitcast.system.foreground import take_turns
 from splitcast.worker.history_builder import save_snapshots_in_process
+from splitcast.worker.history_loader import HistoryLoader
 from splitcast.worker.period_guard import list_period_problems
 from splitcast.worker.screening_file import ScreeningFile
+
+MIN_BACKLOG_AGE_S = 10.0  # before it is a problem
 
 
 class ScreeningMonitor:
     """Owns the applied annotations and the last screening report, and saves the snapshot."""
 
     def __init__(
-        self, directory: Path, screening_file: ScreeningFile, get_history: Callable[[], SiteHistory]
+        self, directory: Path, screening_file: ScreeningFile, loader: HistoryLoader
     ) -> None:
-        self._directory, self._file, self._get_history = directory, screening_file, get_history
+        self._directory, self._file, self._loader = directory, screening_file, loader
+        self._backlog_start: float | None = None  # monotonic
         self._applied_version: object = None
         self._annotations: tuple[Annotation, ...] | None = None
         self._saved_annotations: object = None
@@ -36,14 +42,13 @@ class ScreeningMonitor:
     def apply_annotations(self) -> None:
         """Load annotations.toml if it has changed. An invalid one leaves the previous in force."""
         with self._lock:
-            history = self._get_history()
             path = get_document_directory(self._directory) / ANNOTATIONS_FILE
             status = path.stat() if path.exists() else None
-            version = (id(history), status and (status.st_ino, status.st_ctime_ns, status.st_size))
+            version = (status.st_ino, status.st_ctime_ns, status.st_size) if status else ()
             if version != self._applied_version:
                 try:
                     self._annotations = read_annotations(self._directory)
-                    history.set_annotations(self._annotations)
+                    self._loader.declare_annotations(self._annotations)
                     self._applied_version, self._annotation_error = version, None
                 except InputError as error:
                     self._applied_version, self._annotation_error = None, str(error)
@@ -51,7 +56,11 @@ class ScreeningMonitor:
     def observe_history(self, origin: int) -> None:
         """Call it after changes and every few seconds, on a thread that may block."""
         self.apply_annotations()
-        history = self._get_history()
+        history = self._loader.history
+        if not self._loader.count_waiting_detectors():
+            self._backlog_start = None
+        elif self._backlog_start is None:
+            self._backlog_start = time.monotonic()
         for block in take_turns(history.blocks):
             block.get_screening_report(origin)  # which the block keeps until it changes
         self._report = history.get_screening_report(origin)
@@ -82,7 +91,11 @@ class ScreeningMonitor:
             last_time = format_timestamp(report.last_wrong_scale_time)
             message = f"the whole site's readings were in a wrong unit until {last_time}"
             yield Problem("wrong_scale", "info", message, "send that period again, if you can")
-        history = self._get_history()
+        history = self._loader.history
+        is_behind = time.monotonic() - (self._backlog_start or math.inf) >= MIN_BACKLOG_AGE_S
+        if is_behind and (count := self._loader.count_waiting_detectors()):
+            message = f"{count:,} detectors are forecast without a change of their past readings"
+            yield Problem("history_behind", "info", message, "wait until it is screened")
         if count := sum(len(block.detector_ids) for block in history.blocks if not block.is_loaded):
             message = f"{count:,} detectors have no forecast until their history is screened"
             yield Problem("history_loading", "info", message, "wait; each block takes about 3 s")

@@ -1,0 +1,322 @@
+"""The bulk work on the history, in pieces of one block or one span of chunks, on one thread.
+
+Each kind of work has a lane, and the lanes take turns. So an endless backfill delays a deletion by
+one piece, and a correction of today does not wait for the screening of an imported month.
+
+- Changed chunks are compared with their blocks. The differing rows become pending.
+- Pending rows within a day of a block's newest reading are screened in place, and others in a copy.
+- A block that has lost a reading, has no valid file or gets very many readings is built again.
+- A block is saved when it is due.
+"""
+
+import logging
+import math
+import time
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
+
+from splitcast.errors import StorageError
+from splitcast.history.history import History
+from splitcast.schema.time_grid import DAY_S
+from splitcast.storage.readings.chunks import CHUNK_INTERVALS, merge_blocks
+from splitcast.system.foreground import MIN_TURN_COUNT, pause_between_items, yield_to_foreground
+from splitcast.worker.history_builder import (
+    BATCH_BLOCK_COUNT,
+    MAX_PROCESS_COUNT,
+    POLL_PERIOD_S,
+    BuilderProcesses,
+    build_blocks,
+)
+from splitcast.worker.history_file import VerifiedFile
+from splitcast.worker.history_follower import Candidate, StoreFollower
+from splitcast.worker.history_reader import SpanReader, compare_span, read_settled_digests
+from splitcast.worker.screening_file import ScreeningFile
+
+LANE_TURN_S = 0.5  # after which a lane starts no further piece until the others have had theirs
+# Of a piece's duration. Its block needs a new forecast, and the main thread its usual share of GIL.
+PAUSE_FACTOR, MAX_PAUSE_S = 1.0, 0.25
+MAX_PENDING_VALUE_COUNT = 32_000_000  # the blocks with more are built again
+MIN_PARALLEL_READING_COUNT = 20_000_000  # fewer take a few seconds in one process
+LOADING_THREAD_COUNT = 4
+
+Verifications = dict[History, Future[VerifiedFile | None]]
+
+logger = logging.getLogger(__name__)
+
+
+class HistoryQueue:
+    """Works on the blocks of the follower's `history`. One thread at a time may run it."""
+
+    def __init__(self, follower: StoreFollower) -> None:
+        self._follower, self._store, self._states = follower, follower.store, follower.states
+        self._screening_file = ScreeningFile(follower.state_directory, follower.store)
+        self._builders: dict[BuilderProcesses, list[History]] = {}  # with their unadopted blocks
+        # By whether the rows are near: the blocks that have had a whole pass of the comparison.
+        self._ready_blocks: dict[bool, dict[History, None]] = {True: {}, False: {}}
+        self._leaves_pauses = False
+
+    def run_pieces(
+        self,
+        after_piece: Callable[[], object] = lambda: None,
+        deadline: float = math.inf,
+        includes_past: bool = True,
+    ) -> None:
+        """Return when nothing is left. With a monotonic `deadline`, wait for no child process.
+
+        Without `includes_past`, no piece screens more than a day.
+        """
+        self._leaves_pauses = deadline == math.inf and not self._follower.is_read_only
+        lanes: list[Callable[[], Iterator[None]]] = [
+            partial(self._build_outdated_blocks, after_piece),
+            partial(self._compare_chunks, True),
+            partial(self._screen_ready_blocks, True),
+            partial(self._compare_chunks, False),
+            partial(self._screen_ready_blocks, False),
+            self._save_due_blocks,
+        ]
+        lanes = lanes if includes_past else lanes[:3]
+        passes: dict[int, Iterator[None]] = {}  # by the index of the lane
+        while True:
+            self._follower.queue_event.clear()
+            is_idle = not passes
+            for index, start_pass in enumerate(lanes):
+                if time.monotonic() >= deadline:
+                    return
+                end_time = min(time.monotonic() + LANE_TURN_S, deadline)
+                for _ in passes.setdefault(index, start_pass()):
+                    is_idle = False
+                    self._follower.update_timestamp_limit()
+                    after_piece()
+                    if time.monotonic() >= end_time:
+                        break
+                else:
+                    del passes[index]
+            if is_idle and not self._follower.queue_event.is_set():
+                if not self._builders or deadline < math.inf:
+                    return
+                self._follower.queue_event.wait(POLL_PERIOD_S)
+
+    def is_large(self, blocks: Sequence[History]) -> bool:
+        """Return whether child processes should build `blocks`."""
+        if len(blocks) < 2 or self._follower.is_read_only:
+            return False
+        digests = read_settled_digests(self._store, self._follower.find_times())
+        row_count = CHUNK_INTERVALS * sum(map(bool, digests.values()))
+        return row_count * sum(len(x.detector_ids) for x in blocks) >= MIN_PARALLEL_READING_COUNT
+
+    def verify_files(self, blocks: Sequence[History]) -> Verifications:
+        """Start it on other threads, which would slow each other down if they also unpickled."""
+        executor = ThreadPoolExecutor(LOADING_THREAD_COUNT, "history-file")
+        futures = {x: executor.submit(self._states[x].file.verify_files, x) for x in blocks}
+        executor.shutdown(wait=False)
+        return futures
+
+    def read_files(self, verifications: Verifications) -> list[Candidate]:
+        candidates = []
+        for block, future in verifications.items():
+            if verified := future.result():
+                history, file = block.create_empty_copy(), self._states[block].file
+                if (digests := file.load_readings(history, verified)) is not None:
+                    candidates.append(Candidate(block, history, digests, True))
+        return candidates
+
+    def accept_restored_screening(self) -> None:
+        """What a restored screening file has learned replaces what the blocks have."""
+        follower = self._follower
+        has_rewrite, follower.has_rewrite = follower.has_rewrite, False
+        if has_rewrite and self._screening_file.has_restored_file():
+            for block in follower.list_blocks():
+                self._states[block].needs_build = True
+                self._states[block].file.delete_files()
+            if not follower.is_read_only:
+                self._screening_file.accept_restored_file()
+
+    def _build_outdated_blocks(self, after_span: Callable[[], object]) -> Iterator[None]:
+        """A block's profiles and screening then equal those of a site without history files."""
+        for builders in [*self._builders]:
+            yield from self._adopt_built_files(builders)
+        self.accept_restored_screening()
+        history = self._follower.history
+        if not (blocks := self._list_outdated_blocks()):
+            return
+        if self.is_large(history.blocks):  # even one block needs a pass over the chunks of all
+            new_blocks = [x for x in blocks if not self._states[x].has_failed_builder]
+            # A few blocks, as of a deletion, need not wait for the builders of a whole site.
+            max_count = 2 if len(new_blocks) <= MAX_PROCESS_COUNT else 1
+            if new_blocks and len(self._builders) < max_count:
+                self._start_builds(new_blocks)
+                directory, site_ids = self._follower.state_directory, history.detector_ids
+                self._builders[BuilderProcesses(directory, site_ids, new_blocks)] = new_blocks
+            blocks = [x for x in blocks if self._states[x].has_failed_builder]
+        self._start_builds(blocks := blocks[:BATCH_BLOCK_COUNT])
+        try:
+            built = build_blocks(self._store, history.detector_ids, blocks, after_span)
+            for block, (readings, digests) in zip(blocks, built, strict=True):
+                candidate = Candidate(block, readings, digests, False)
+                self._follower.adopt_candidates([candidate], after_span)
+                yield
+        finally:
+            self._end_builds(blocks)
+
+    def _adopt_built_files(self, builders: BuilderProcesses) -> Iterator[None]:
+        is_running, waiting = builders.poll_processes(), self._builders[builders]
+        while ready := [x for x in waiting if self._states[x].file.index_path.exists()]:
+            ready = ready[:MAX_PROCESS_COUNT]
+            waiting[:] = [block for block in waiting if block not in ready]
+            try:
+                candidates = self.read_files(self.verify_files(ready))
+                self._follower.adopt_candidates(candidates, yield_to_foreground)
+            finally:
+                self._end_builds(ready)
+            yield
+        if not is_running:
+            self._end_builds(self._builders.pop(builders))
+
+    def _start_builds(self, blocks: list[History]) -> None:
+        for state in map(self._states.__getitem__, blocks):
+            state.is_building, state.needs_build = True, False
+            state.file.delete_files()
+
+    def _end_builds(self, blocks: list[History]) -> None:
+        """Queue those again that have adopted nothing."""
+        for state in map(self._states.__getitem__, blocks):
+            if state.is_building:
+                state.needs_build = state.has_failed_builder = True
+                state.is_building = False
+
+    def _list_outdated_blocks(self) -> list[History]:
+        follower = self._follower
+        timestamps = {block: block.latest_timestamp for block in follower.history.blocks}
+        times = follower.find_times()  # which has every reading that a block had before
+        is_current = follower.has_version(self._store.get_version())
+        blocks = []
+        for block, latest in timestamps.items():
+            if (state := self._states[block]).is_building:
+                continue
+            # The readings of a block that has been silent for a whole window have expired. One
+            # that awaits a post or its pending readings may only look silent.
+            is_silent = latest is not None and latest < times.start - DAY_S
+            is_silent &= is_current and not state.has_backlog and latest == block.latest_timestamp
+            is_ahead = (latest or 0) >= times.stop  # after a deletion, or a change of the clock
+            if is_silent or is_ahead or block.needs_reload or not block.is_loaded:
+                state.needs_build = True
+            if state.needs_build:
+                blocks.append(block)
+        return blocks
+
+    def _compare_chunks(self, is_near: bool) -> Iterator[None]:
+        """Pass once over the changed chunks that are near their block's newest reading, or not."""
+        follower, blocks, indexes = self._follower, [], set[int]()
+        for block in follower.history.blocks:
+            state = self._states[block]
+            if state.has_backlog and not state.is_outdated:
+                with follower.lock:
+                    changed = state.changed_indexes | state.compared_indexes
+                near = self._find_near_indexes(block)
+                if changed := {index for index in changed if (index in near) == is_near}:
+                    blocks.append(block)
+                    indexes |= changed
+        if blocks:
+            reader = SpanReader(self._store, blocks)
+            for run in reader.list_runs(indexes):
+                start_time = time.monotonic()
+                self._compare_run(reader, blocks, run)
+                self._pause_after_piece(start_time, len(blocks))
+                yield
+        for block in follower.history.blocks:
+            if self._list_pending_indexes(block, is_near):
+                self._ready_blocks[is_near][block] = None
+
+    def _compare_run(self, reader: SpanReader, blocks: list[History], run: range) -> None:
+        stops = {}
+        with self._follower.lock:  # before the read, so that a later change is queued again
+            for block in blocks:
+                state = self._states[block]
+                state.compared_indexes |= state.changed_indexes.intersection(run)
+                state.changed_indexes.difference_update(run)
+                if not state.compared_indexes.isdisjoint(run):
+                    stops[block] = state.live_start
+        span, parts = reader.read_run(run, self._follower.find_times())
+        value_count = sum(
+            self._states[x].pending_value_count for x in self._follower.history.blocks
+        )
+        for block, part in pause_between_items([*zip(blocks, parts, strict=True)]):
+            state = self._states[block]
+            if block in stops and not state.is_outdated:
+                own_span = range(span.start, min(span.stop, stops[block]))
+                changes, has_extra = compare_span(block, part, own_span, True)
+                value_count -= state.pending_value_count
+                state.replace_pending(run, changes, self._store.chunk_span_s)
+                is_full = value_count + state.pending_value_count > MAX_PENDING_VALUE_COUNT
+                if has_extra or (is_full and len(changes.timestamps)):
+                    state.needs_build = True
+                    state.remove_pending([*state.pending])
+                value_count += state.pending_value_count
+            with self._follower.lock:
+                state.compared_indexes.difference_update(run)
+
+    def _screen_ready_blocks(self, is_near: bool) -> Iterator[None]:
+        ready_blocks = self._ready_blocks[is_near]
+        while ready_blocks:
+            block_count, block = len(ready_blocks), next(iter(ready_blocks))
+            del ready_blocks[block]
+            if not self._list_pending_indexes(block, is_near):
+                continue
+            if block_count >= MIN_TURN_COUNT:
+                yield_to_foreground()
+            state, start_time = self._states[block], time.monotonic()
+            indexes = self._list_pending_indexes(block, True) if is_near else sorted(state.pending)
+            parts = [state.pending[index] for index in indexes]
+            if is_near:
+                block.add_readings(merge_blocks(parts))
+            else:
+                block.add_old_blocks(parts)
+            state.remove_pending(indexes)
+            self._pause_after_piece(start_time, block_count)
+            yield
+
+    def _list_pending_indexes(self, block: History, is_near: bool) -> list[int]:
+        if not (state := self._states[block]).pending or state.is_outdated:
+            return []
+        near = self._find_near_indexes(block)
+        return sorted(index for index in state.pending if (index in near) == is_near)
+
+    def _find_near_indexes(self, block: History) -> range:
+        if (latest := block.latest_timestamp) is None:
+            return range(0)
+        span_s = self._store.chunk_span_s
+        return range((latest - DAY_S) // span_s, (latest + DAY_S) // span_s + 1)
+
+    def _pause_after_piece(self, start_time: float, block_count: int) -> None:
+        if block_count >= MIN_TURN_COUNT and self._leaves_pauses:
+            time.sleep(min(PAUSE_FACTOR * (time.monotonic() - start_time), MAX_PAUSE_S))
+
+    def _save_due_blocks(self) -> Iterator[None]:
+        """Save each block once per SAVE_PERIOD_S, and not at the same time as the others."""
+        for block in self._follower.history.blocks:
+            if self._states[block].is_save_due(block.latest_timestamp):
+                self._save_block(block)
+                yield
+
+    def _save_block(self, block: History) -> None:
+        """A block that cannot be saved stays in memory, and is built again at the next start."""
+        state, blocks = self._states[block], self._follower.history.blocks
+        state.saved_timestamp, state.save_time = block.latest_timestamp, time.monotonic()
+        state.needs_save = False
+        if not state.file.is_mapping_intact():
+            logger.warning("history file damaged", extra={"path": str(state.file.index_path)})
+            state.needs_build = True
+            return
+        try:
+            digests = self._follower.read_loaded_digests([block])
+            if not state.needs_build:
+                state.file.save_readings(block, digests)
+        except (OSError, StorageError) as error:
+            if not any(self._states[item].has_failed_save for item in blocks):
+                logger.warning("history file not saved", extra={"cause": str(error)})
+            state.has_failed_save = True
+        else:
+            state.has_failed_save = False
+            if len(blocks) > 1 and not self._follower.is_read_only:  # one is quickly built
+                state.file.sync_files()

@@ -1,0 +1,250 @@
+"""No confirmed change waits for the screening of the past, and the result is always the same."""
+
+import os
+import random
+import signal
+import threading
+import time
+from contextlib import closing, contextmanager
+from datetime import UTC, datetime
+from unittest.mock import patch
+
+import numpy as np
+import pytest
+
+from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
+from splitcast.settings.annotations import Annotation
+from splitcast.storage.readings.changes import ChangePlanner, run_operations
+from splitcast.storage.readings.store import ReadingStore
+from splitcast.worker import history_block_state, history_builder, history_queue
+from splitcast.worker.history_loader import HistoryLoader
+from tests.support.cluster import wait_until
+from tests.support.readings import START
+from tests.worker.test_history_blocks import (
+    DAY_ROWS,
+    DETECTOR_IDS,
+    INTERVAL_S,
+    LINKS,
+    PARTITION,
+    QUANTITIES,
+    Site,
+    generate_readings,
+)
+
+MANY_BLOCKS = tuple(zip(DETECTOR_IDS[:6], DETECTOR_IDS[6:], strict=True))
+
+
+@pytest.fixture
+def store(tmp_path):
+    with closing(ReadingStore(tmp_path, INTERVAL_S)) as store:
+        yield store
+
+
+def get_time(row):
+    return START + INTERVAL_S * row
+
+
+def create_annotation(kind, detector_ids, rows):
+    start, end = (datetime.fromtimestamp(get_time(x), UTC) for x in (rows.start, rows.stop))
+    return Annotation(id=f"{kind}{rows}", kind=kind, detectors=detector_ids, start=start, end=end)
+
+
+def import_readings(site, rows, detector_ids=DETECTOR_IDS):
+    with patch.object(site.store, "_keep_write"):  # as for a write of another process
+        site.store.write_block(generate_readings(site.generator, rows, detector_ids), False)
+    site.row_count = max(site.row_count, rows.stop)
+
+
+@contextmanager
+def run_background_threads(loader):
+    """Like those of a worker. A failure of one fails the test."""
+    is_stopped, errors = threading.Event(), []
+
+    def repeat_call(function):
+        try:
+            while not is_stopped.wait(0.002):
+                function()
+        except Exception as error:
+            errors.append(error)
+
+    functions = loader.load_changes, loader.queue.run_pieces, loader.screen_pending_contexts
+    threads = [threading.Thread(target=repeat_call, args=(x,)) for x in functions]
+    for thread in threads:
+        thread.start()
+    try:
+        yield
+    finally:
+        is_stopped.set()
+        for thread in threads:
+            thread.join()
+    assert not errors
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_concurrent_changes_give_the_history_of_a_fresh_copy(store, monkeypatch, seed):
+    monkeypatch.setattr(history_block_state, "SAVE_PERIOD_S", 4 * INTERVAL_S)
+    monkeypatch.setattr(history_block_state, "MIN_SAVE_PERIOD_S", 0)
+    monkeypatch.setattr(history_queue, "MAX_PENDING_VALUE_COUNT", 5000)
+    monkeypatch.setattr(history_queue, "PAUSE_FACTOR", 0)
+    site, choice = Site(store, QUANTITIES[seed % 3], is_started=False), random.Random(seed)
+    partitions, annotations = [PARTITION, MANY_BLOCKS, (*MANY_BLOCKS[:4], tuple("efkl"))], []
+    for _ in range(3):
+        for path in site.list_files() if site.loader else ():
+            if choice.random() < 0.2:
+                path.unlink()
+        site.loader = loader = site.start_loader(choice.choice(partitions))
+        loader.declare_annotations(annotations)
+        with run_background_threads(loader):
+            for _ in range(25):
+                keys = tuple(choice.sample(DETECTOR_IDS, choice.randint(1, 12)))
+                first = site.row_count - choice.choice([0, 0, 1, 5, 9, 60, 700, 1500])
+                rows = range(first, first + choice.choice([1, 1, 3, 12, 80]))
+                match choice.choice(["post"] * 5 + ["import", "delete", "undo", "plan", "blocks"]):
+                    case "post":
+                        site.post_readings(rows, keys, choice.choice([1, 1, 0, 12]))
+                        loader.load_recent_writes()
+                    case "import":
+                        import_readings(site, rows, keys)
+                    case "delete":
+                        site.delete_readings(range(rows.start - 2, rows.stop), keys)
+                    case "undo" if changes := store.list_changes():
+                        change, planner = choice.choice(changes), ChangePlanner(store, 1)
+                        operations = planner.plan_reversal(change, not change.is_undone)
+                        run_operations(store.apply_operation, operations)
+                    case "plan":
+                        kind = choice.choice(["closure", "event"])
+                        annotations = [*annotations[-2:], create_annotation(kind, keys[:2], rows)]
+                        loader.declare_annotations(annotations)
+                    case "blocks":
+                        site.start_loader(choice.choice(partitions), loader)
+                time.sleep(choice.choice([0, 0, 0.02]))
+        site.follow_store()
+        for block in loader.history.blocks:
+            block.screen_deferred_readings()
+        site.check_history(annotations)
+
+
+def test_deletion_takes_effect_during_an_endless_backfill(store):
+    site = Site(store)
+    block, times = site.loader.history.blocks[0], np.array([get_time(1000)])
+    assert block.read_actuals(times, "a") >= 0
+    site.post_readings([5])
+    site.loader.load_changes()
+    deleted, piece_counts = [], []
+
+    def post_correction():
+        piece_counts.append(1)
+        assert len(piece_counts) < 500
+        if len(piece_counts) == 3:
+            site.delete_readings(range(990, 1010), ("a",))
+        if not deleted and np.isnan(block.read_actuals(times, "a")).all():
+            deleted.append(True)
+        if not deleted:
+            site.post_readings([5 + len(piece_counts) % 100])
+        site.loader.load_changes()
+
+    site.loader.queue.run_pieces(post_correction)
+    assert deleted
+    site.check_history()
+
+
+def test_live_readings_do_not_wait_for_a_correction_in_their_post(store):
+    site = Site(store)
+    site.post_readings([9, site.row_count])
+    assert site.loader.load_recent_writes()
+    history, newest = site.loader.history, get_time(site.row_count - 1)
+    assert {x.latest_timestamp for x in history.blocks} == {history.complete_timestamp} == {newest}
+    assert site.loader.count_waiting_detectors() == len(DETECTOR_IDS)
+    site.follow_store()
+    assert site.loader.count_waiting_detectors() == 0
+    site.check_history()
+
+
+@pytest.mark.parametrize("is_posted", [True, False])
+@pytest.mark.parametrize("row_count", [200, 2 * DAY_ROWS])
+def test_complete_timestamp_waits_until_every_block_has_a_backlog(store, is_posted, row_count):
+    site = Site(store)
+    history, rows = site.loader.history, range(site.row_count, site.row_count + row_count)
+    site.post_readings(rows) if is_posted else import_readings(site, rows)
+    timestamps = [history.complete_timestamp]
+
+    def check_timestamp():
+        timestamps.append(history.complete_timestamp)
+        assert timestamps[-2] <= timestamps[-1] <= min(x.latest_timestamp for x in history.blocks)
+
+    site.loader.load_changes()
+    site.loader.queue.run_pieces(check_timestamp)
+    assert history.complete_timestamp == get_time(rows[-1])
+    site.check_history()
+
+
+def test_only_a_recent_annotation_is_screened_by_the_thread_that_declares_it(store):
+    site = Site(store)
+    loader, row = site.loader, site.row_count
+    closure = create_annotation("closure", ("a",), range(row - 1, row + 50))
+    annotations = [create_annotation("event", DETECTOR_IDS, range(100, 130)), closure]
+    with patch.object(History, "_update_copy", side_effect=AssertionError):
+        loader.declare_annotations(annotations)
+    assert loader.history.get_detector_flags(get_time(row))["closed"] == ["a"]
+    site.follow_store()
+    site.check_history(annotations)
+
+
+def test_closure_applies_while_its_block_screens_a_correction_and_outlasts_that(store):
+    site = Site(store)
+    block, row = site.loader.history.blocks[0], site.row_count
+    annotations = [create_annotation("closure", ("a",), range(row - 1, row + 50))]
+
+    def declare_during_screening():
+        yield from ()
+        thread = threading.Thread(target=site.loader.declare_annotations, args=(annotations,))
+        thread.start()
+        thread.join(30)
+        assert block.get_detector_flags(get_time(row))["closed"] == ["a"]
+
+    block.add_old_blocks(declare_during_screening())
+    site.check_history(annotations)
+
+
+def test_start_loads_every_file_after_a_long_import_for_one_detector(store, monkeypatch):
+    site = Site(store, day_count=6)
+    import_readings(site, range(site.row_count), "a")
+    monkeypatch.setattr(history_queue, "MIN_PARALLEL_READING_COUNT", 0)
+    history = SiteHistory(site.parameters, DETECTOR_IDS, LINKS, None, PARTITION)
+    site.loader = HistoryLoader(store, history)
+    with patch.object(History, "_update_copy", side_effect=AssertionError):
+        site.loader.load_first_blocks()
+    assert all(block.is_loaded for block in history.blocks)
+    site.follow_store()
+    site.check_history()
+
+
+def test_damage_to_a_mapped_file_gets_no_checksum(store):
+    site = Site(store)
+    for path in site.list_files():
+        if path.suffix == ".data":
+            with path.open("r+b") as file:
+                file.write(bytes(path.stat().st_size // 2))
+    for block in site.loader.history.blocks:
+        block.save_readings()
+    site.follow_store()
+    site.check_history()
+
+
+def test_stopped_builder_is_replaced(store, monkeypatch):
+    monkeypatch.setattr(history_queue, "MIN_PARALLEL_READING_COUNT", 0)
+    monkeypatch.setattr(history_builder, "STALL_TIMEOUT_S", 1.0)
+    spawn_builder = history_builder._spawn_builder
+
+    def spawn_and_stop(*arguments):
+        os.kill(pid := spawn_builder(*arguments), signal.SIGSTOP)
+        return pid
+
+    monkeypatch.setattr(history_builder, "_spawn_builder", spawn_and_stop)
+    site = Site(store, is_started=False)
+    history = SiteHistory(site.parameters, DETECTOR_IDS, LINKS, None, PARTITION)
+    site.loader = HistoryLoader(store, history)
+    with run_background_threads(site.loader):
+        wait_until(lambda: all(block.is_loaded for block in history.blocks))
+    site.check_history()
