@@ -165,8 +165,8 @@ def observe_sets(monkeypatch, get_site):
         poolings.append(compute_pooling(rules, inputs._replace(expectations=identity), *arguments))
         return compute_pooling(rules, inputs, *arguments)
 
-    def record_sets(gatherer, blocks, quantity_index, origins, live_origin):
-        result = gather_inputs(gatherer, blocks, quantity_index, origins, live_origin)
+    def record_sets(gatherer, blocks, quantity_index, origins, *arguments):
+        result = gather_inputs(gatherer, blocks, quantity_index, origins, *arguments)
         names = np.array([*chain(*gatherer._chunk.groups)])
         for origin, weights in zip(origins.tolist(), np.dstack(poolings.pop()), strict=True):
             get_site().unsaved += [(origin, frozenset(names[x > 0].tolist())) for x in weights.T]

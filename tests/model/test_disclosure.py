@@ -151,14 +151,16 @@ def test_raised_low_count_hides_the_counts_just_above_the_default(low_count, is_
     region, embeddings = train_region([10] * 6, low_count=low_count), set()
     for count in range(6, 15):
         add_flows(region.histories["a"], NOON + 300, [[count, 10, 10, 10, 10, 10]])
-        live = region.models["a"].create_forecaster().encode_live(region.histories["a"], NOON + 300)
+        live = (
+            region.models["a"].create_forecaster().encode_unsent(region.histories["a"], NOON + 300)
+        )
         embeddings.add(arrange_slots(live.embeddings, np.True_, 0)[..., :2].tobytes())
     assert (len(embeddings) <= 2) == is_hidden
 
 
 def get_sent_sets(region, origin):
     """Return the detector indexes in the live channels of each slot of site a."""
-    live = region.models["a"].create_forecaster().encode_live(region.histories["a"], origin).live
+    live = region.models["a"].create_forecaster().encode_unsent(region.histories["a"], origin).live
     names = [name for group in live.site.layout.chunks[0].groups for name in group]
     weights = live.chunks["flow"][0].live_weights[0]
     return [{int(names[index][1:]) for index in np.flatnonzero(item)} for item in weights.T]

@@ -149,7 +149,7 @@ def _compute_embeddings(
         is_pending = np.arange(start, stop)[:, None] + delays[start:stop] >= stop
         values = {x: np.where(is_pending, np.float32(np.nan), y) for x, y in block.values.items()}
         history.add_readings(ReadingBlock(block.timestamps, block.detector_ids, values))
-        encoding = forecaster.encode_live(history, dataset.get_time(stop))
+        encoding = forecaster.encode_unsent(history, dataset.get_time(stop))
         payloads += quantize_payloads(encoding.embeddings)
         [chunk] = encoding.live.chunks[target]
         assert chunk is not None

@@ -133,7 +133,7 @@ class BacktestSite:
         masks = [np.array([payload is not None for payload in payloads], np.bool_)]
         if self._options.scores_fallback:
             masks.append(np.zeros_like(masks[0]))
-        encodings = [forecaster.encode_live(history, origin) for history in histories]
+        encodings = [forecaster.encode_unsent(history, origin) for history in histories]
         predictions = [
             [forecaster.predict(item, embeddings, mask) for item in encodings] for mask in masks
         ]

@@ -122,6 +122,9 @@ class BatchCache:
         self._last_step = other._last_step
         self.tasks.extend((moves[old], step) for old, step in other.tasks if old in moves)
 
+    def discard_batches(self) -> None:
+        self._batches = {}
+
     def get_batch(self, history: SiteHistory | History, step: int, origin: int) -> Batch:
         """The batch may lack the corrections of the last two sets of cycles."""
         self._recent_positions.append(step % CYCLE_LENGTH)
@@ -211,9 +214,11 @@ class BatchCache:
             self._prepare_batches(history.blocks[index], index, batches)
         for batch in batches:
             batch.unprepared.remove(index)
-            self._complete_chunks(batch, index)
+            self._complete_chunks(history, batch, index)
 
-    def _complete_chunks(self, batch: Batch, block_index: int) -> None:
+    def _complete_chunks(
+        self, history: SiteHistory | History, batch: Batch, block_index: int
+    ) -> None:
         site = self._network
         for chunk_index in self._block_chunks[block_index]:
             block_indexes = self._chunk_blocks[chunk_index]
@@ -224,6 +229,7 @@ class BatchCache:
                     batch.encoder_inputs,
                     batch.origins,
                     batch.live_origin,
+                    history,
                 )
                 chunk, batch.chunks[chunk_index] = site.layout.chunks[chunk_index], inputs
                 expectations = inputs.expectations @ chunk.slot_membership.T

@@ -17,6 +17,7 @@ from splitcast.model.correlations import build_pairs, create_sums
 from splitcast.model.encoder_inputs import pack_encoder_inputs
 from splitcast.model.features import Inputs, compute_interval_factors
 from splitcast.model.network import MemberInputs, Weights
+from splitcast.model.reading_digests import compute_recent_digests
 from splitcast.model.samples import SampleReader
 from splitcast.model.site_layout import BlockLayout
 from splitcast.region.blocks import compute_block_id
@@ -110,10 +111,11 @@ class BlockNetwork:
 
     def read_live_inputs(self, history: History, origin: int) -> BlockInputs:
         reader, quantities = self.get_reader(history), {}
+        recent_digests = compute_recent_digests(history, np.array([origin]))
         for quantity in list_quantities(history.parameters.target, history.has_quantity("speed")):
             inputs = reader.read_live_inputs(origin, quantity)
             quantities[quantity] = QuantityInputs(
-                pack_encoder_inputs(inputs, reader.get_mean_counts()),
+                pack_encoder_inputs(inputs, reader.get_mean_counts(), recent_digests),
                 inputs.profile[0].copy(),
                 inputs.unit[0],
                 inputs.has_reading[0].any(axis=0) | inputs.day_priors[0].any(axis=0),

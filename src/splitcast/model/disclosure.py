@@ -132,6 +132,18 @@ class DisclosureRules:
             )
         )
 
+    def find_exposed_pools(
+        self, mean_counts: Floats, labels: Integers, is_changed: Booleans
+    ) -> Booleans:
+        """Return [D]: the members of the pools whose changed members are too few to be hidden."""
+        if not (is_changed := is_changed & (labels > 0)).any():
+            return is_changed
+        indexes = np.unique(labels, return_inverse=True)[1]
+        is_busy = _find_busy_detectors(mean_counts, self._config)
+        counts, busy_counts = (np.bincount(indexes, x) for x in (is_changed, is_changed & is_busy))
+        is_exposed: Booleans = (counts > 0) & ~_is_hidden(counts, busy_counts, self._min_sizes)
+        return is_exposed[indexes]
+
     def _merge_groups(self, counts: list[int]) -> Integers:
         """`counts` has each group's busy working members. Return its pool's index, or -1."""
         group_size = self._config.group_size

@@ -7,18 +7,21 @@ from typing import NamedTuple
 
 import numpy as np
 
+from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.model.config import ModelConfig
 from splitcast.model.disclosure import BLOCKED_LABEL, DisclosureRules
 from splitcast.model.features import ENCODER_FEATURE_COUNT, EXPECTATION_COUNT, Inputs
 from splitcast.model.pool_ledger import LIVE_SPAN_S, PAST_SPAN_S, PoolLedger, hash_name
+from splitcast.model.sent_readings import SentReadings
 from splitcast.model.site_layout import SiteLayout
 from splitcast.schema.arrays import Booleans, Floats, Integers
 
 # The rows of a packed array, after the features.
 _EXPECTATIONS = slice(ENCODER_FEATURE_COUNT, ENCODER_FEATURE_COUNT + EXPECTATION_COUNT)
-_HAS_READING = slice(_EXPECTATIONS.stop, -2)
-_HAS_PROFILE, _MEAN_COUNT = -2, -1
-_ROW_COUNT = _EXPECTATIONS.stop + 5
+_HAS_READING = slice(_EXPECTATIONS.stop, -3)
+_HAS_PROFILE, _MEAN_COUNT, _RECENT_DIGEST = -3, -2, -1
+_ROW_COUNT = _EXPECTATIONS.stop + 6
 MAX_FAILED_KEY_COUNT = 256
 
 
@@ -34,12 +37,18 @@ class _PoolingInputs(NamedTuple):
     has_reading: Booleans
 
 
-def pack_encoder_inputs(inputs: Inputs, mean_counts: Floats) -> Floats:
-    """Return [B, row, D]: all that a chunk needs of a block, so that one call selects columns."""
+def pack_encoder_inputs(
+    inputs: Inputs, mean_counts: Floats, recent_digests: Integers | int = 0
+) -> Floats:
+    """Return [B, row, D]: all that a chunk needs of a block, so that one call selects columns.
+
+    Only a live row needs `recent_digests`.
+    """
     packed = np.empty((len(inputs.features), _ROW_COUNT, len(mean_counts)), np.float32)
     packed[:, :ENCODER_FEATURE_COUNT] = inputs.features[:, :ENCODER_FEATURE_COUNT]
     packed[:, _EXPECTATIONS], packed[:, _HAS_READING] = inputs.expectations, inputs.has_reading
     packed[:, _HAS_PROFILE], packed[:, _MEAN_COUNT] = inputs.has_profile, mean_counts
+    packed[:, _RECENT_DIGEST] = recent_digests
     return packed
 
 
@@ -57,15 +66,21 @@ class ChunkGatherer:
             cache(partial(layout.find_nearby_groups, index)),
             list(map(hash_name, chain(*groups))),
         )
+        self.sent_readings = SentReadings(self._chunk, index, ledger)
         self._low_count = config.low_count
         self._failed_keys: set[int] = set()  # of the inputs of `_form_pools` that gave no pool
 
     def gather_inputs(
-        self, blocks: Mapping[int, Floats], quantity_index: int, origins: Integers, live_origin: int
+        self,
+        blocks: Mapping[int, Floats],
+        quantity_index: int,
+        origins: Integers,
+        live_origin: int,
+        history: SiteHistory | History | None,
     ) -> ChunkInputs:
         """`blocks` has results of `pack_encoder_inputs` by block index, with a row per origin.
 
-        Other members count as dead.
+        Other members count as dead. `history` is their source, or None if nothing is sent.
         """
         packed = np.zeros((len(origins), _ROW_COUNT, len(self._chunk.membership)), np.float32)
         packed[:, _MEAN_COUNT] = np.nan
@@ -77,6 +92,9 @@ class ChunkGatherer:
         )
         mean_counts, is_working = packed[0, _MEAN_COUNT], inputs.has_reading.any(axis=1)
         is_working &= inputs.has_profile
+        find_exposed = partial(self._rules.find_exposed_pools, mean_counts)
+        if history:
+            self.sent_readings.compare_readings(history, live_origin, find_exposed)
         labels = self._ledger.get_labels(self._index, quantity_index, origins)
         free_counts = (is_working & (labels <= 0)).sum(axis=1).tolist()
         for row, origin in enumerate(origins.tolist()):
@@ -100,8 +118,19 @@ class ChunkGatherer:
                     self._index, quantity_index, added, origin, span_s, live_origin
                 )
                 labels = self._ledger.get_labels(self._index, quantity_index, origins)
-        pooling = self._rules.compute_pooling(inputs, mean_counts, labels)
-        return ChunkInputs(packed[:, :ENCODER_FEATURE_COUNT].copy(), *pooling)
+        live_weights, expectations = self._rules.compute_pooling(inputs, mean_counts, labels)
+        features = packed[:, :ENCODER_FEATURE_COUNT].copy()
+        if history and origins[0] == live_origin:
+            features[0] = self.sent_readings.select_live_features(
+                (live_origin, quantity_index),
+                labels[0] * live_weights[0].any(axis=1),
+                packed[0, _RECENT_DIGEST].astype(np.int64),
+                features[0],
+                find_exposed,
+            )
+        elif history:
+            live_weights[origins > self.sent_readings.sealed_time] = 0
+        return ChunkInputs(features, live_weights, expectations)
 
     def _form_pools(
         self, has_reading: Booleans, is_free: Booleans, mean_counts: Floats

@@ -129,6 +129,10 @@ class Forecaster:
             self._predict_ahead(live, origin)
         return self.encode_inputs(live)
 
+    def encode_unsent(self, history: SiteHistory | History, origin: int) -> LiveEncoding:
+        """Like `encode_live`, for an evaluation of readings that are not those of the site."""
+        return self.encode_inputs(self._cache.get_inputs(history, origin, None, is_sent=False))
+
     def encode_inputs(self, live: LiveInputs) -> LiveEncoding:
         """`live` is that of an earlier encoding, which may have had other weights."""
         encoding = self._encoding

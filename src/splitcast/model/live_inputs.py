@@ -84,7 +84,11 @@ class LiveInputCache:
         )
 
     def get_inputs(
-        self, history: SiteHistory | History, origin: int, block_limit: int | None
+        self,
+        history: SiteHistory | History,
+        origin: int,
+        block_limit: int | None,
+        is_sent: bool = True,
     ) -> LiveInputs:
         """Refresh at most block_limit blocks. The result has an earlier origin if they are more."""
         latest_reading = history.complete_timestamp  # before the blocks, which then have it
@@ -123,7 +127,7 @@ class LiveInputCache:
             or state != (entry.origin, entry.blocks, entry.latest_reading, entry.is_complete)
             or any(map(is_not, corrections, entry.corrections))
         ):
-            chunks = self._gather_chunks(history, origin, blocks)
+            chunks = self._gather_chunks(history, origin, blocks, is_sent)
             entry = LiveInputs(
                 self._network, history, origin, blocks, chunks, *state[2:], corrections
             )
@@ -186,7 +190,11 @@ class LiveInputCache:
         return inputs
 
     def _gather_chunks(
-        self, history: SiteHistory | History, origin: int, blocks: tuple[BlockInputs | None, ...]
+        self,
+        history: SiteHistory | History,
+        origin: int,
+        blocks: tuple[BlockInputs | None, ...],
+        is_sent: bool,
     ) -> dict[Quantity, list[ChunkInputs | None]]:
         """A chunk is withheld until all of its blocks have inputs, as in a training batch."""
         site, previous = self._network, self._entry
@@ -205,9 +213,8 @@ class LiveInputCache:
                         for index, block in sources.items()
                         if block and quantity in block.quantities
                     }
-                    results.append(
-                        site.gather_chunk(chunk_index, quantity, packed, np.array([origin]), origin)
-                    )
+                    arguments = packed, np.array([origin]), origin, history if is_sent else None
+                    results.append(site.gather_chunk(chunk_index, quantity, *arguments))
                 else:
                     results.append(None)
         return chunks

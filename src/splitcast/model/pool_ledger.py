@@ -22,6 +22,7 @@ from splitcast.schema.time_grid import DAY_S, HOUR_S
 # was never sent. Shorter ones follow failures sooner, and make the saved record larger and newer.
 LIVE_SPAN_S, PAST_SPAN_S = HOUR_S, DAY_S
 POOL_STATE_NAME = "pools"
+_DIGEST_PREFIX = "pools_digests."
 _CHUNK_PHASE_S = 420  # between the live spans of two chunks, so that one step saves few of them
 _TIME_BITS = 40
 _MAX_TIME = (1 << _TIME_BITS) - 1
@@ -67,10 +68,20 @@ class _Timeline:
         keys = np.concatenate([self._keys[is_kept], column_keys + start, column_keys + stop])
         labels = np.concatenate([self._labels[is_kept], labels, self.get_labels(column_keys, stop)])
         order = keys.argsort(kind="stable")
-        keys, labels = keys[order], labels[order]
-        is_change = keys & _MAX_TIME == 0
-        is_change[1:] |= labels[1:] != labels[:-1]
-        self._set_entries(keys[is_change], labels[is_change])
+        self._set_changes(keys[order], labels[order])
+
+    def block_labels(self, starts: Integers, stops: Integers) -> bool:
+        """Replace each column's pools from its start to its stop. Return whether there were any."""
+        columns = np.flatnonzero(starts < stops)
+        bounds = np.concatenate([self.column_keys[columns] + x[columns] for x in (starts, stops)])
+        keys = np.union1d(self._keys, bounds)
+        labels = self._labels[self._keys.searchsorted(keys, "right") - 1]
+        times, key_columns = keys & _MAX_TIME, keys >> _TIME_BITS
+        is_blocked = (starts[key_columns] <= times) & (times < stops[key_columns])
+        is_blocked &= labels > BLOCKED_LABEL
+        if has_pools := bool(is_blocked.any()):
+            self._set_changes(keys, np.where(is_blocked, BLOCKED_LABEL, labels))
+        return has_pools
 
     def clear_labels(self, start: int, stop: int) -> bool:
         """Return whether any column had a label from `start` to `stop`."""
@@ -79,6 +90,12 @@ class _Timeline:
         if has_labels := has_labels or bool(self.get_labels(self.column_keys, start).any()):
             self.set_labels(self.column_keys, start, stop, np.zeros_like(self.column_keys))
         return has_labels
+
+    def _set_changes(self, keys: Integers, labels: Integers) -> None:
+        """`keys` are sorted, and may repeat the label of their predecessor."""
+        is_change = keys & _MAX_TIME == 0
+        is_change[1:] |= labels[1:] != labels[:-1]
+        self._set_entries(keys[is_change], labels[is_change])
 
     def _set_entries(self, keys: Integers, labels: Integers) -> None:
         start = 1 + len(self.hashes)
@@ -122,6 +139,7 @@ class PoolLedger:
         default = np.array([[0, stop], [BLOCKED_LABEL, 0]]) if stop else _NO_ENTRIES
         self._timelines = [_build_timeline(hashes, columns, default) for hashes in self._hashes]
         self._withheld_until = get_last_withheld_origin(state)
+        self._digest_tables: dict[str, Integers] = {}
         self._replace_state()
 
     def withhold_unrecorded(self, last_origin: int) -> None:
@@ -135,6 +153,26 @@ class PoolLedger:
         for timeline in timelines:
             timeline.clear_labels(max(last_change - LIVE_SPAN_S, 0), _MAX_TIME)
         self._withheld_until = max(self._withheld_until, last_origin)
+        self._replace_state()
+
+    def discard_pools(self, first_origin: int) -> None:
+        """Forget the pools from `first_origin` on, before `withhold_unrecorded` covers them."""
+        for timeline in (*self._timelines, self._former):
+            timeline.clear_labels(first_origin, _MAX_TIME)
+        self._replace_state()
+
+    def block_pools(self, chunk_index: int, starts: Integers, stops: Integers | int) -> None:
+        """Never again send the pools that each detector has from its start to before its stop."""
+        if (starts < stops).any():
+            starts, stops = (
+                np.tile(x, self._quantity_count) for x in np.broadcast_arrays(starts, stops)
+            )
+            if self._timelines[chunk_index].block_labels(starts, stops):
+                self._replace_state()
+
+    def set_digests(self, chunk_index: int, table: Integers) -> None:
+        """Save a table of `SentReadings` with the pools. `list_digest_tables` reads it again."""
+        self._digest_tables[f"{_DIGEST_PREFIX}{chunk_index}"] = freeze_array(table)
         self._replace_state()
 
     def get_labels(self, chunk_index: int, quantity_index: int, origins: Integers) -> Integers:
@@ -184,11 +222,16 @@ class PoolLedger:
         }
         if len(self._former.hashes):
             state[f"{POOL_STATE_NAME}.former"] = self._former.state
+        state |= self._digest_tables
         self.state = state | {POOL_STATE_NAME: freeze_array(np.array([self._withheld_until]))}
 
 
 def get_last_withheld_origin(state: Mapping[str, Integers]) -> int:
     return int(state[POOL_STATE_NAME].max()) if POOL_STATE_NAME in state else 0
+
+
+def list_digest_tables(state: Mapping[str, Integers]) -> list[Integers]:
+    return [table for name, table in state.items() if name.startswith(_DIGEST_PREFIX)]
 
 
 def hash_name(name: str) -> int:

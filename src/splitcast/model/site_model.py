@@ -73,6 +73,7 @@ class SiteModel:
             manifest, self._site_id, config, partition, self if is_comparable else None
         )
         model.load_state(self.get_state())
+        model._network.adopt_live_versions(self._network)
         if is_comparable:
             model._batches.adopt_batches(self._batches)
         return model
@@ -157,6 +158,11 @@ class SiteModel:
         """Send only recorded pools for times up to last_origin. Call it before any embedding."""
         self._network.ledger.withhold_unrecorded(last_origin)
 
+    def discard_pools(self, first_origin: int) -> None:
+        """Forget the pools from first_origin on. Then use only the result of `reconfigure`."""
+        self._network.ledger.discard_pools(first_origin)
+        self._batches.discard_batches()
+
     def get_pool_state(self) -> dict[str, Integers]:
         """Return the pool ledger's part of `get_state`, as the same object until it changes.
 
@@ -196,7 +202,7 @@ class SiteModel:
 
     def load_state(self, state: dict[str, Any]) -> None:
         """Copy the pool ledger and the weights of state. Call it before the first embedding."""
-        self._network.ledger.load_state(state)
+        self._network.load_sent_state(state)
         self.load_weights(state)
 
     def load_weights(self, state: dict[str, Floats]) -> None:

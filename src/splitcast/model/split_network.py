@@ -5,13 +5,16 @@ from itertools import chain
 
 import numpy as np
 
+from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.model.block_network import BlockNetwork, list_quantities
 from splitcast.model.config import ModelConfig
 from splitcast.model.edge_layout import SLOT_COUNT
 from splitcast.model.encoder_inputs import ChunkGatherer, ChunkInputs
 from splitcast.model.network import CHANNEL_COUNT, CHANNEL_LIMIT, LIVE_CHANNEL_COUNT
 from splitcast.model.parameters import load_pretrained_weights, select_member
-from splitcast.model.pool_ledger import PoolLedger
+from splitcast.model.pool_ledger import PoolLedger, list_digest_tables
+from splitcast.model.sent_readings import split_tables
 from splitcast.model.site_layout import SiteLayout
 from splitcast.protocol.messages import EMBEDDING_SIZE
 from splitcast.schema.arrays import Booleans, Floats, Integers
@@ -53,6 +56,20 @@ class SplitNetwork:
         ]
         self._level_step = CHANNEL_LIMIT / config.level_count
 
+    def load_sent_state(self, state: Mapping[str, Integers]) -> None:
+        self.ledger.load_state(state)
+        columns = split_tables(list_digest_tables(state))
+        for gatherer in self._gatherers:
+            gatherer.sent_readings.load_table(columns)
+
+    def adopt_live_versions(self, previous: "SplitNetwork") -> None:
+        """Take over the unsaved record of each chunk that the replaced model also has."""
+        pairs = zip(previous.layout.chunks, previous._gatherers, strict=True)
+        records = {tuple(chunk.groups): gatherer.sent_readings for chunk, gatherer in pairs}
+        for chunk, gatherer in zip(self.layout.chunks, self._gatherers, strict=True):
+            if record := records.get(tuple(chunk.groups)):
+                gatherer.sent_readings.adopt_versions(record)
+
     def gather_chunk(
         self,
         index: int,
@@ -60,10 +77,13 @@ class SplitNetwork:
         blocks: Mapping[int, Floats],
         origins: Integers,
         live_origin: int,
+        history: SiteHistory | History | None,
     ) -> ChunkInputs:
-        """The last three arguments are those of `ChunkGatherer.gather_inputs`."""
+        """The last four arguments are those of `ChunkGatherer.gather_inputs`."""
         quantity_index = self.quantities.index(quantity)
-        return self._gatherers[index].gather_inputs(blocks, quantity_index, origins, live_origin)
+        return self._gatherers[index].gather_inputs(
+            blocks, quantity_index, origins, live_origin, history
+        )
 
     def select_slots(self, chunks: Sequence[Floats], zeros: Floats) -> Floats:
         """[B, C, group] per chunk, and [B, C, 1] for unused slots -> [B, C, S] of all neighbors"""

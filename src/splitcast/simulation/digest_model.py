@@ -113,6 +113,9 @@ class DigestModel(SiteModel):
     def withhold_unrecorded_pools(self, last_origin: int) -> None:
         """It has no pools."""
 
+    def discard_pools(self, first_origin: int) -> None:
+        """It has no pools."""
+
     def get_pool_state(self) -> dict[str, Integers]:
         return _NO_POOLS
 

@@ -1,0 +1,203 @@
+"""Withholds a pool from the times that were sent with other readings of a few of its members.
+
+Two values of one pool and time would differ by those members alone. So one chunk's record has:
+
+- For the readings before its **sealed time**, 1 to 2 hours before the present, a saved digest per
+  detector and day. A reading is an input of all later times, if only through their profile. So a
+  change of a digest blocks the detector's pools from that day to the last sent origin.
+- For each later origin, in memory, the digests of each live version. A further version leaves only
+  if it differs from each in no member, or in enough to hide each other. Training rows get live
+  channels only once their time is sealed, which compares the versions with the readings of then.
+"""
+
+from collections.abc import Callable, Mapping, Sequence
+from itertools import chain
+from typing import NamedTuple
+
+import numpy as np
+
+from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
+from splitcast.model.pool_ledger import PoolLedger, hash_name
+from splitcast.model.reading_digests import (
+    RECENT_SPAN_S,
+    compute_day_digests,
+    compute_recent_digests,
+)
+from splitcast.model.site_layout import ChunkLayout
+from splitcast.schema.arrays import Booleans, Floats, Integers
+from splitcast.schema.time_grid import DAY_S, HOUR_S
+
+SEALED_AGE_S = RECENT_SPAN_S - HOUR_S  # at least; the sealed time advances once an hour
+_UNKNOWN = -1  # in a saved table: the sealed time of a new detector, or a day outside the window
+_NEVER = np.iinfo(np.int64).max
+
+# Takes the labels of the pools, and the detectors that differ. Returns the exposed pools' members.
+ExposureTest = Callable[[Integers, Booleans], Booleans]
+
+
+class _LiveVersion(NamedTuple):
+    labels: Integers  # [column] 0 unless its pool had live channels
+    digests: Integers  # [column]
+
+
+class SentReadings:
+    """The saved table has the rows: the detector's hash, its sealed time, and a ring of days."""
+
+    def __init__(self, chunk: ChunkLayout, index: int, ledger: PoolLedger) -> None:
+        self._chunk, self._index, self._ledger = chunk, index, ledger
+        self._hashes = np.array([*map(hash_name, chain(*chunk.groups))], np.int64)
+        self.load_table({})
+
+    def load_table(self, columns: Mapping[int, Integers]) -> None:
+        """`columns` has the columns of all chunks' saved tables, by hash."""
+        row_count = max(map(len, columns.values()), default=2)
+        self._table = np.full((row_count, len(self._hashes)), _UNKNOWN, np.int64)
+        self._table[0] = self._hashes
+        for index, key in enumerate(self._hashes.tolist()):
+            if key in columns and len(columns[key]) == row_count:
+                self._table[:, index] = columns[key]
+        self._has_saved_tables = bool(columns)
+        if columns:
+            self._ledger.set_digests(self._index, self._table)
+        self.sealed_time = 0
+        self._last_origin: int | None = None  # None while an earlier process may have sent more
+        self._versions: dict[tuple[int, int], list[_LiveVersion]] = {}  # by origin and quantity
+        self._features: dict[int, Floats] = {}  # by quantity, of each column's last live version
+        self._compared_versions: list[object] = []  # of the source blocks
+
+    def adopt_versions(self, previous: "SentReadings") -> None:
+        """`previous` is the record of a replaced model's chunk with the same groups."""
+        self._last_origin, self._versions = previous._last_origin, previous._versions
+        self._features = previous._features
+
+    def compare_readings(
+        self, history: SiteHistory | History, origin: int, find_exposed: ExposureTest
+    ) -> None:
+        """Block the pools that a change has affected, and advance the sealed time.
+
+        Call it after reading the inputs of an embedding, and before reading its labels.
+        """
+        grid, latest = history.grid, history.latest_timestamp or 0
+        phase_s = self._index * grid.bin_s  # so that a large site seals few chunks in one step
+        present = min(origin, latest + grid.interval_s)
+        target = present - SEALED_AGE_S - (present - SEALED_AGE_S - phase_s) % HOUR_S
+        blocks = [history.blocks[item.block_index] for item in self._chunk.sources]
+        versions: list[object] = [(id(block), block.version) for block in blocks]
+        sealed_time = int(self._table[1].max())
+        if latest + grid.interval_s >= sealed_time:  # it goes back only with a deletion
+            target = max(target, sealed_time)
+        target = max(target, 0)
+        if versions != self._compared_versions or target != self.sealed_time:
+            first_day = -(-(latest + 2 * grid.bin_s) // DAY_S) - history.parameters.history_days
+            last_origin = self._last_origin or origin
+            if origin < sealed_time:  # the clock went back
+                last_origin = max(last_origin, sealed_time + RECENT_SPAN_S)
+            if self._last_origin is None:  # the versions of the unsealed times are lost
+                is_known = self._table[1] != _UNKNOWN
+                starts = np.where(is_known, self._table[1] + 1, _NEVER)
+                self._ledger.block_pools(self._index, starts, origin)
+            starts = self._replace_table(history, max(first_day, 0), target)
+            self._ledger.block_pools(self._index, starts, last_origin + 1)
+            self._seal_versions(history, target, find_exposed)
+            self.sealed_time, self._compared_versions = target, versions
+            self._last_origin = last_origin
+        assert self._last_origin is not None
+        self._last_origin = max(self._last_origin, origin)
+
+    def select_live_features(
+        self,
+        key: tuple[int, int],
+        labels: Integers,
+        digests: Integers,
+        features: Floats,
+        find_exposed: ExposureTest,
+    ) -> Floats:
+        """Return `features` [row, column], or the last sent ones where they expose a member.
+
+        `key` is the origin and the index of the quantity. The other arguments are a `_LiveVersion`.
+        """
+        versions = self._versions.setdefault(key, [])
+        is_held = np.zeros(len(labels), np.bool_)
+        for version in versions:
+            is_held |= find_exposed(version.labels, version.digests != digests)
+        is_new = (labels != 0) & ~is_held
+        if is_new.any() and not (versions and _is_repetition(versions[-1], labels, digests)):
+            versions.append(_LiveVersion(labels * is_new, digests))
+        previous = self._features.get(key[1], features)
+        self._features[key[1]] = np.where(is_new, features, previous)
+        return np.where(is_held, previous, features)
+
+    def _replace_table(
+        self, history: SiteHistory | History, first_day: int, sealed_time: int
+    ) -> Integers:
+        """Return, by column, the start of the first day whose digest differs from the saved one."""
+        saved, row_count = self._table, history.parameters.history_days + 1
+        # The pools that the ledger has of a detector without digests are of unknown readings.
+        starts = self._fill_columns(0 if self._has_saved_tables else _NEVER)
+        digests_by_time: dict[int, Integers] = {}
+
+        def read_digests(end_time: int) -> tuple[Integers, Integers]:
+            days = range(max(first_day, end_time // DAY_S - row_count + 1), end_time // DAY_S + 1)
+            if end_time not in digests_by_time:
+                digests_by_time[end_time] = self._gather_columns(
+                    history, len(days), lambda block: compute_day_digests(block, days, end_time)
+                )
+            return np.arange(days.start, days.stop), digests_by_time[end_time]
+
+        for saved_time in set(saved[1].tolist()) - {_UNKNOWN}:
+            days, digests = read_digests(saved_time)
+            expected = saved[2 + days % (len(saved) - 2)]
+            is_changed = (digests != expected) & (expected != _UNKNOWN)
+            is_changed &= (days > saved_time // DAY_S - (len(saved) - 2))[:, None]
+            times = np.where(is_changed, days[:, None] * DAY_S, _NEVER).min(axis=0, initial=_NEVER)
+            starts = np.where(saved[1] == saved_time, times, starts)
+        days, digests = read_digests(sealed_time)
+        table = np.full((2 + row_count, len(self._hashes)), _UNKNOWN, np.int64)
+        table[0], table[1], table[2 + days % row_count] = self._hashes, sealed_time, digests
+        if not np.array_equal(table, saved):
+            self._table = table
+            self._ledger.set_digests(self._index, table)
+        return starts
+
+    def _seal_versions(
+        self, history: SiteHistory | History, sealed_time: int, find_exposed: ExposureTest
+    ) -> None:
+        keys = sorted(key for key in self._versions if key[0] <= sealed_time)
+        if not keys:
+            return
+        origins = np.array(sorted({origin for origin, _ in keys}))
+        digests = self._gather_columns(
+            history, len(origins), lambda block: compute_recent_digests(block, origins)
+        )
+        starts, stops = self._fill_columns(_NEVER), self._fill_columns(0)
+        for key in keys:
+            final = digests[origins.searchsorted(origin := key[0])]
+            for version in self._versions.pop(key):
+                is_exposed = find_exposed(version.labels, version.digests != final)
+                starts[is_exposed] = np.minimum(starts[is_exposed], origin)
+                stops[is_exposed] = origin + 1
+        self._ledger.block_pools(self._index, starts, stops)
+
+    def _gather_columns(
+        self,
+        history: SiteHistory | History,
+        row_count: int,
+        compute_digests: Callable[[History], Integers],
+    ) -> Integers:
+        digests = np.zeros((row_count, len(self._hashes)), np.int64)
+        for index, block_columns, chunk_columns in self._chunk.sources:
+            digests[:, chunk_columns] = compute_digests(history.blocks[index])[:, block_columns]
+        return digests
+
+    def _fill_columns(self, value: int) -> Integers:
+        return np.full(len(self._hashes), value, np.int64)
+
+
+def split_tables(tables: Sequence[Integers]) -> dict[int, Integers]:
+    """Return the columns of the saved `tables` by hash."""
+    return {int(column[0]): column for table in tables for column in table.T}
+
+
+def _is_repetition(version: _LiveVersion, labels: Integers, digests: Integers) -> bool:
+    return np.array_equal(version.labels, labels) and np.array_equal(version.digests, digests)

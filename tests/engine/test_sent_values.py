@@ -1,0 +1,167 @@
+"""No frame has a second value for a pool and a time that differs by a few of its members."""
+
+from datetime import UTC, datetime
+
+import numpy as np
+import pytest
+
+from splitcast.engine.checkpoint import Provenance, SavedState
+from splitcast.engine.engine import Engine, EngineOptions
+from splitcast.history.history import History
+from splitcast.model.config import ModelConfig
+from splitcast.model.split_network import arrange_slots
+from splitcast.protocol.batch_schedule import get_batch_origins
+from splitcast.schema.instant import Instant
+from splitcast.schema.readings import ReadingBlock
+from splitcast.settings.annotations import Annotation
+from tests.model.support import create_manifest, generate_flows
+from tests.support.engine import START_WALL, EngineDriver
+
+INTERVAL_S, DAY_ROWS, FIRST_ROW = 300, 288, 3 * 288 + 100
+CONFIG = ModelConfig(outage_fraction=0, late_fraction=0, level_count=1000)
+
+
+def get_time(row):
+    return START_WALL + (row - FIRST_ROW) * INTERVAL_S
+
+
+class Site(EngineDriver):
+    """Site "a" sends two groups of 3 detectors. No gradient returns, so its encoder is constant."""
+
+    def __init__(self):
+        self.manifest = create_manifest(
+            {"a": 6, "b": 3},
+            interval_s=INTERVAL_S,
+            history_days=7,
+            created_at=START_WALL - 100,
+            replay=False,
+        )
+        self.ids, self.row, self._codecs = self.manifest.sites["a"].detectors, FIRST_ROW, {}
+        self.flows = generate_flows(6, 5, INTERVAL_S, seed=0)
+        self.now = Instant(1000.0, START_WALL + 10)
+        self.start_engine(SavedState())
+
+    def start_engine(self, saved_state):
+        self.history = History(self.manifest.parameters, self.ids)
+        self.post_rows(0, self.row)
+        arguments = self.history, EngineOptions(CONFIG), saved_state, 99, self.now
+        self.engine = Engine(self.manifest, "a", *arguments)
+        self.exchange = self.engine.exchange
+        while not self.engine.recovery.has_saved_step:
+            self.run_steps()
+
+    def restart(self):
+        self.run_steps()
+        self.start_engine(SavedState(Provenance.SAVED, self.engine.checkpoint))
+
+    def post_rows(self, start, stop):
+        values = {"flow": self.flows[start:stop].copy()}
+        self.history.add_readings(ReadingBlock(get_time(np.arange(start, stop)), self.ids, values))
+
+    def advance_rows(self, count):
+        self.row += count
+        self.advance_time(count * INTERVAL_S)
+        self.post_rows(self.row - count, self.row)
+
+    def encode_live(self):
+        """Return [slot, channel] of the two groups."""
+        encoding = self.engine.model.create_forecaster().encode_live(
+            self.history, get_time(self.row)
+        )
+        return arrange_slots(encoding.embeddings, np.True_, 0)[0, :2]
+
+    def encode_past(self, set_count=8):
+        """Return the slots by time."""
+        origin, slots = get_time(self.row), {}
+        for step in (64 * number + offset for number in range(set_count) for offset in range(8)):
+            batch = self.engine.model.encode_batch(self.history, step, origin)
+            times = get_batch_origins(self.manifest.parameters, step, origin).tolist()
+            rows = arrange_slots(batch.embeddings, np.True_, 0)[:, :2]
+            slots |= dict(zip(times, rows, strict=True))
+        return slots
+
+    def encode_time(self, row):
+        """Return whether a training row of this time has live channels, for each group."""
+        network, origins = self.engine.model._network, np.array([get_time(row)])
+        packed = network.blocks[0].read_live_inputs(self.history, get_time(row)).quantities["flow"]
+        arguments = {0: packed.encoder_inputs}, origins, get_time(self.row), self.history
+        return network.gather_chunk(0, "flow", *arguments).live_weights[0].any(axis=0).tolist()
+
+
+def change_first_detector(site, kind, rows):
+    if kind == "mask":
+        start, end = (datetime.fromtimestamp(get_time(x), UTC) for x in (rows.start, rows.stop))
+        closure = Annotation(id="x", kind="closure", detectors=site.ids[:1], start=start, end=end)
+        site.history.set_annotations([closure])
+        return
+    site.flows[rows, 0] = np.nan_to_num(site.flows[rows, 0], nan=90) * (1 + 0.3 * (kind != "late"))
+    site.post_rows(rows.start, rows.stop)
+
+
+@pytest.mark.parametrize(
+    ("kind", "is_restarted"),
+    [("correction", False), ("correction", True), ("late", False), ("late", True), ("mask", False)],
+)
+def test_change_of_one_detector_gives_no_time_a_second_value(kind, is_restarted):
+    site, rows = Site(), slice(2 * DAY_ROWS - 60, 2 * DAY_ROWS)
+    if kind == "late":
+        site.flows[rows][::4, 0] = np.nan
+        site.start_engine(SavedState())
+    before = site.encode_past() | {0: site.encode_live()}
+    site.run_steps()
+    change_first_detector(site, kind, rows)
+    if is_restarted:
+        site.start_engine(SavedState(Provenance.SAVED, site.engine.checkpoint))
+    after = site.encode_past() | {0: site.encode_live()}
+    first, second = (np.array([item[time] for time in before]) for item in (before, after))
+    is_sent = second.any(axis=2)
+    assert np.abs(second - first)[is_sent].max() < 0.03  # the levels follow all readings
+    assert is_sent.sum(axis=0).max() > 20  # the other group is still sent
+    site.advance_rows(1)
+    assert site.encode_live().all()
+
+
+def test_unchanged_readings_withhold_nothing_over_restarts_and_days():
+    site = Site()
+    for _ in range(3):
+        site.advance_rows(130)
+        site.engine.model._batches.discard_batches()
+        before = site.encode_past(2)
+        site.restart()
+        after = site.encode_past(2)
+        times = [time for time in before if time < get_time(site.row) - 7200]
+        np.testing.assert_allclose(
+            *([item[x] for x in times] for item in (before, after)), atol=0.03
+        )
+        assert sum(after[time].all() for time in times) > 8
+        assert site.encode_live().all()
+
+
+@pytest.mark.parametrize(("changed_count", "is_hidden"), [(1, False), (2, False), (3, True)])
+def test_live_time_gets_another_value_only_if_enough_members_change(changed_count, is_hidden):
+    site = Site()
+    site.advance_rows(1)
+    row, before = site.row, site.encode_live()
+    site.flows[row - 1, :changed_count] *= 1.3
+    site.post_rows(row - 1, row)
+    site.replace_model()
+    assert (np.abs(site.encode_live() - before).max() > 0.03) == is_hidden
+    site.advance_rows(12)
+    site.encode_live()
+    site.advance_rows(12)
+    assert site.encode_live().all()
+    assert sorted(site.encode_time(row)) == [is_hidden, True]
+    assert site.encode_time(row - 12) == site.encode_time(row - 13)
+
+
+def test_time_that_was_sent_live_before_a_restart_is_not_sent_again():
+    site = Site()
+    site.advance_rows(1)
+    row = site.row
+    assert site.encode_live().all()
+    site.run_steps()
+    site.flows[row - 1, 0] *= 1.3
+    site.advance_rows(1)
+    site.start_engine(SavedState(Provenance.SAVED, site.engine.checkpoint))
+    site.advance_rows(24)
+    assert site.encode_time(row) == [False, False]
