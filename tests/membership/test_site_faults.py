@@ -117,6 +117,19 @@ def test_typing_error_stops_no_removal_revocation_or_block(chain, error):
     assert edited.settings.write_tokens == running.settings.write_tokens
 
 
+@pytest.mark.parametrize(
+    ("name", "command"),
+    [("region.toml", f"join b {MANIFEST}"), ("api-certificate.pem", "rotate-api-certificate b")],
+)
+def test_command_leaves_a_shared_file_to_which_the_site_links(name, command):
+    content = Path(MANIFEST if name == "region.toml" else f"b/{name}").read_bytes()
+    (target := Path("shared").absolute()).write_bytes(content)
+    Path("b", name).unlink()
+    Path("b", name).symlink_to(target)
+    invoke(f"site {command}")
+    assert target.read_bytes() == content
+
+
 def test_linked_settings_stay_linked(chain):
     target = SETTINGS_PATH.rename("deployed.toml")
     SETTINGS_PATH.symlink_to(target.absolute())

@@ -101,7 +101,7 @@ def apply_document(
                 " or pass --overwrite to make all of these changes:\n  " + "\n  ".join(changes)
             )
         mode = PUBLIC_MODE if name in PUBLIC_NAMES else PRIVATE_MODE
-        replace_file(files / name, complete, mode)
+        replace_file(files / name, complete, mode, keeps_link=name == SETTINGS_FILE)
         return changes
 
     return name, edit_versioned_site(directory, replace_document)

@@ -13,7 +13,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, toml
 from msgspec.structs import asdict, replace
 
 from splitcast.errors import InputError
@@ -36,7 +36,7 @@ from splitcast.region.parameters import restore_fixed_parameters, validate_param
 from splitcast.schema.region_parameters import RegionParameters
 from splitcast.settings.api_access import CorsOrigin, NamedToken, TokenName
 from splitcast.system.caches import CachingPickler, FileCache, LastResultCache
-from splitcast.system.files import PRIVATE_MODE, read_toml, write_toml
+from splitcast.system.files import PRIVATE_MODE, read_toml, replace_file, write_toml
 
 SETTINGS_VERSION = 1
 SETTINGS_FILE = "site.toml"
@@ -268,7 +268,8 @@ def _derive_operator_tokens(directory: Path) -> tuple[str, ...]:
 
 
 def write_settings(directory: Path, settings: SiteSettings) -> None:
-    write_toml(directory / SETTINGS_FILE, settings, PRIVATE_MODE)
+    """The operator may deploy the file as a symbolic link, whose later edits must still apply."""
+    replace_file(directory / SETTINGS_FILE, toml.encode(settings), PRIVATE_MODE, keeps_link=True)
 
 
 def replace_derived_token(directory: Path, settings: SiteSettings) -> SiteSettings:

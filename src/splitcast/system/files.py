@@ -33,13 +33,15 @@ class _HeldLocks(threading.local):
 _held_locks = _HeldLocks()
 
 
-def replace_file(path: Path, content: bytes | Iterable[bytes], mode: int = PUBLIC_MODE) -> None:
+def replace_file(
+    path: Path, content: bytes | Iterable[bytes], mode: int = PUBLIC_MODE, keeps_link: bool = False
+) -> None:
     """Durably replace `path`: after a power loss it has either its old or its new content.
 
-    A symbolic link stays, and its target keeps its owner and mode.
+    With `keeps_link`, the target of a symbolic link is replaced, and keeps its owner and mode.
     """
     owner = path.parent.stat().st_uid, -1
-    if _is_trusted_link(path):
+    if keeps_link and _is_trusted_link(path):
         status = (path := path.resolve()).stat()
         owner, mode = (status.st_uid, status.st_gid), stat.S_IMODE(status.st_mode)
     descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
