@@ -34,6 +34,8 @@ class Checkpoint(Struct, frozen=True, kw_only=True):
     sent_counts: dict[str, list[int]] = {}  # messages released per neighbor and MessageKind
     neighbor_times: dict[str, float] = {}  # highest region time per neighbor, for its recovery
     peer_records: dict[str, PeerRecord] = {}
+    # Per neighbor that has not answered since some start, the step from which that start resumed.
+    unanswered_steps: dict[str, int] = {}
     replay_origins: tuple[Origin, ...] = ()
     origin_removal_count: int = 0
     own_origin: int = 0

@@ -175,6 +175,7 @@ class Engine:
         self._lacks_first_blocks = False  # the first step waits for `_forecast_first_blocks`
         self._has_new_model = False  # whose first step is the next one
         self._state_copies: dict[str, tuple[PackedArray, bytes]] = {}  # for `pack_arrays`
+        self._withheld_origin: int | None = None  # the last one that this process has withheld
         self._packed_pools: object = None  # the `get_pool_state` of the newest checkpoint
 
     def reconfigure(
@@ -198,8 +199,11 @@ class Engine:
         self._configure_exchange()
         for publisher in {self.publisher, self.serving_publisher}:
             publisher.set_strict_fallback(options.strict_fallback, now)
-        if not has_new_model:
-            return
+        if has_new_model:
+            self._use_new_model(now)
+
+    def _use_new_model(self, now: Instant) -> None:
+        manifest, history, options = self.manifest, self.history, self.options
         self._trainer.set_model(self.parameters, self.model, history)
         self._live_encoding, self._state_copies = None, {}
         publisher = ForecastPublisher(
@@ -254,10 +258,14 @@ class Engine:
         """Run the due steps and return what to commit. `window` defaults to no limit."""
         assert self._pending is None, "the previous steps were neither confirmed nor aborted"
         recovery, exchange = self.recovery, self.exchange
-        if not recovery.is_complete and recovery.try_complete(now, len(self.neighbors)):
+        if not recovery.is_complete and recovery.try_complete(
+            now, len(self.neighbors), self.parameters.replay
+        ):
             self._last_slot = self.checkpoint.step  # a slot with only heartbeats can still be run
             self._withhold_unrecorded_pools(now)
             self._resume_saved_step(now)
+        elif recovery.is_complete and recovery.unrecorded_time is not None:
+            self._withhold_after_late_answer(now, recovery.unrecorded_time)
         if recovery.is_complete and now.monotonic >= self._slew_time:
             self._slew_time = now.monotonic + SLEW_PERIOD_S
             self.clock.slew_toward(recovery.get_nominal_time(now), now.monotonic)
@@ -401,11 +409,38 @@ class Engine:
 
     def _withhold_unrecorded_pools(self, now: Instant) -> None:
         """Steps that the disk lacks, and those of releases before 0.7.0, sent unknown pools."""
-        has_ledger = POOL_STATE_NAME in self.checkpoint.model_state
-        has_missing_steps = self._was_lost_or_restored or self.recovery.lost_span is not None
+        has_ledger, recovery = POOL_STATE_NAME in self.checkpoint.model_state, self.recovery
+        has_missing_steps = self._was_lost_or_restored or recovery.lost_span is not None
+        if recovery.unrecorded_time is not None and not has_missing_steps:
+            self.model.discard_pools(0)  # the saved steps are later than the missing ones
+            has_missing_steps = True
         if has_missing_steps or not has_ledger:
-            wall = self.recovery.estimate_last_sending_time(now, has_missing_steps)
-            self.model.withhold_unrecorded_pools(self.publisher.get_origin(wall))
+            self._withhold_past(now, has_missing_steps)
+
+    def _withhold_after_late_answer(self, now: Instant, unrecorded_time: int) -> None:
+        """A neighbor that has missed the start has steps whose pools may overlap the new ones.
+
+        It has received no embedding on its new connection yet.
+        """
+        origin = self.recovery.unrecorded_origin
+        if not self.parameters.replay:
+            origin = self.publisher.get_origin(min(unrecorded_time, now.wall))
+        if self._withheld_origin is None or origin > self._withheld_origin:
+            self.model.discard_pools(
+                0 if self._withheld_origin is None else self._withheld_origin + 1
+            )
+            self._withhold_past(now, has_missing_steps=True)
+            partition = _get_partition(self.history)
+            self.model = self.model.reconfigure(self.manifest, self.options.model, partition)
+            self._use_new_model(now)
+        if not self.parameters.replay:
+            self.recovery.unrecorded_time = None
+
+    def _withhold_past(self, now: Instant, has_missing_steps: bool) -> None:
+        wall = self.recovery.estimate_last_sending_time(now, has_missing_steps)
+        origin = max(self.publisher.get_origin(wall), self.recovery.unrecorded_origin)
+        self.model.withhold_unrecorded_pools(origin)
+        self._withheld_origin = origin
 
     def _resume_saved_step(self, now: Instant) -> None:
         """Serve the saved step if its slot is still current, so no later one can exist (P5)."""
@@ -478,7 +513,7 @@ class Engine:
                 if kind is LIVE:
                     live_size = MESSAGE_HEADER_SIZES[LIVE] + len(message.payload)
                     message_sizes = live_size, *_MESSAGE_SIZES[1:]
-        neighbor_times, peer_records = {}, {}
+        neighbor_times, peer_records = {}, self.exchange.former_records.copy()
         for neighbor_id, neighbor in self.neighbors.items():
             neighbor_times[neighbor_id] = now.monotonic + neighbor.clock_offset
             peer_records[neighbor_id] = neighbor.record
@@ -505,6 +540,7 @@ class Engine:
             own_origin=origins.own_time,
             has_uncounted_removal=self._has_uncounted_removal,
             peer_records=peer_records,
+            unanswered_steps=self.recovery.unanswered_steps,
         )
         audit_record = AuditRecord(
             step,

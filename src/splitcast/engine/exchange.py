@@ -81,6 +81,10 @@ class NeighborExchange:
             )
             for name in manifest.sites[site_id].neighbors
         }
+        # A site that returns to the region learns from its record what it has sent before.
+        self.former_records = {
+            key: item for key, item in checkpoint.peer_records.items() if key not in self.neighbors
+        }
         self.recovery = Recovery(
             clock, parameters.created_at, self.neighbors.values(), checkpoint, provenance, now
         )
@@ -118,6 +122,7 @@ class NeighborExchange:
         neighbors, edges, outbox = dict(self.neighbors), self.outbox.edges, self.outbox
         self.recovery.forget_answers(neighbors.keys() - slot_digests)
         for neighbor_id in neighbors.keys() - slot_digests:
+            self.former_records[neighbor_id] = neighbors[neighbor_id].record
             self.stash.discard_neighbor(neighbor_id)
             self._cancel_frame(neighbor_id)
         self.neighbors.clear()
@@ -125,7 +130,8 @@ class NeighborExchange:
         first_offset = xxhash.xxh32_intdigest(self.site_id.encode())
         revisions = manifest.revision, manifest.removal_revision
         for index, (neighbor_id, (sent, received)) in enumerate(slot_digests.items()):
-            neighbor = neighbors.get(neighbor_id) or Neighbor(-math.inf, PeerRecord())
+            record = self.former_records.pop(neighbor_id, PeerRecord())
+            neighbor = neighbors.get(neighbor_id) or Neighbor(-math.inf, record)
             edge = edges.get(neighbor_id) or OutboundEdge(neighbor_id, first_offset + index)
             self.neighbors[neighbor_id], outbox.edges[neighbor_id] = neighbor, edge
             neighbor.set_expected_digests(received)
@@ -197,6 +203,7 @@ class NeighborExchange:
         neighbor, recovery = self.neighbors[neighbor_id], self.recovery
         if neighbor.frame is None:  # a later record may stem from a concurrent duplicate
             recovery.compare_record(hello.receiver_record, self.incarnation)
+            recovery.compare_sent_steps(neighbor_id, hello.receiver_record, self.incarnation)
         if hello.receiver_record.epoch > recovery.remembered_record.epoch:
             recovery.remembered_record = hello.receiver_record
         for subject, epoch, newest_epoch in (

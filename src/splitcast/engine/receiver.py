@@ -76,6 +76,10 @@ class FrameReceiver:
             else:
                 if step > saved_step:
                     saved_step = step
+                if kind is LIVE and self._parameters.replay:
+                    self._recovery.observe_origin(
+                        neighbor_id, min(message.origin, int(arrival.wall))
+                    )
                 if not is_compatible:
                     continue
                 if kind is GRADIENT:

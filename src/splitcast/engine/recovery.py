@@ -14,7 +14,7 @@ from typing import NamedTuple
 from splitcast.engine.checkpoint import Checkpoint, Provenance
 from splitcast.engine.neighbor import Neighbor
 from splitcast.protocol.clock import DRIFT_MARGIN, RegionClock, extrapolate_region_time
-from splitcast.protocol.messages import PeerRecord
+from splitcast.protocol.messages import MAX_STALENESS, PeerRecord
 from splitcast.schema.instant import Instant
 from splitcast.schema.time_grid import DAY_S
 
@@ -62,6 +62,16 @@ class Recovery:
         self.remembered_record = PeerRecord()  # of this site, with the highest epoch
         self.lost_span: LostSpan | None = None
         self.last_seen_time = 0  # of the newest step of an earlier run that a neighbor has
+        # No later step has been sent to these neighbors, and none at all to the others.
+        resumed_steps = dict.fromkeys(checkpoint.sent_counts, checkpoint.step)
+        self._last_sent_steps = resumed_steps | checkpoint.unanswered_steps
+        self.unanswered_steps = self._last_sent_steps  # replaced, never changed
+        # Of the newest step that a neighbor has received, and of which the disk has no record.
+        self.unrecorded_time: int | None = None
+        # In a replay region, the latest origin that such a neighbor had at its first embedding.
+        self.unrecorded_origin = 0
+        self._witness_ids: set[str] = set()  # those neighbors, until that embedding
+        self._origin_deadline = math.inf
         self.has_listened = self.is_complete = False
         self.has_saved_step = False
 
@@ -85,6 +95,20 @@ class Recovery:
         if step_count > (self.lost_span.step_count if self.lost_span else 0):
             self.lost_span = LostSpan(int(self._saved_wall_time), record.wall, step_count)
 
+    def compare_sent_steps(self, neighbor_id: str, record: PeerRecord, incarnation: int) -> None:
+        """Unlike `compare_record`, this also notices lost steps that the site has passed since."""
+        self.unanswered_steps = {x: y for x, y in self.unanswered_steps.items() if x != neighbor_id}
+        last_step = self._last_sent_steps.get(neighbor_id, 0)
+        if record.incarnation != incarnation and record.saved_step > last_step:
+            self.unrecorded_time = max(self.unrecorded_time or 0, record.wall)
+            self._witness_ids.add(neighbor_id)
+
+    def observe_origin(self, neighbor_id: str, origin: int) -> None:
+        """Until a neighbor gets a live embedding, its origin includes that of the lost steps."""
+        if neighbor_id in self._witness_ids:
+            self._witness_ids.remove(neighbor_id)
+            self.unrecorded_origin = max(self.unrecorded_origin, origin)
+
     def adopt_step(self, step: int, monotonic: float) -> None:
         self.remembered_step = max(self.remembered_step, step)
         self._clock.advance_to(step * self._clock.step_period_s, monotonic)
@@ -99,7 +123,7 @@ class Recovery:
             return math.inf
         return min(self._poll_time + POLL_INTERVAL_S, self._deadline)
 
-    def try_complete(self, now: Instant, neighbor_count: int) -> bool:
+    def try_complete(self, now: Instant, neighbor_count: int, is_replay: bool = False) -> bool:
         """Call it in every slot and at the pending deadline, until it returns True."""
         step_period_s = self._clock.step_period_s
         overdue_s = now.monotonic - self._poll_time - min(POLL_INTERVAL_S, step_period_s)
@@ -109,6 +133,11 @@ class Recovery:
             self._deadline = max(self._deadline, now.monotonic + RESUMED_LISTEN_DURATION_S)
         if len(self._answered_ids) < neighbor_count and now.monotonic < self._deadline:
             return False
+        if is_replay and self._witness_ids and self._has_serving_answer:  # see `observe_origin`
+            timeout_s = (MAX_STALENESS + 1) * step_period_s
+            self._origin_deadline = min(self._origin_deadline, now.monotonic + timeout_s)
+            if now.monotonic < self._origin_deadline:
+                return False
         self.has_listened = True
         if self._awaits_serving_neighbor():
             return False

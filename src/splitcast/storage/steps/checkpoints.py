@@ -43,7 +43,7 @@ from splitcast.storage.common.step_log import (
 )
 
 # Format 1 has no steps without an update, 2 has no replay origins, and 3 has an unused field.
-CHECKPOINT_FORMAT_VERSION = 4
+CHECKPOINT_FORMAT_VERSION = 5
 AUDIT_RECORD_LIMIT = 3600
 MAP_SIZE = 4 << 30
 MIN_LOG_CAPACITY = 4 << 20  # bytes; the log of a larger model may reach twice its size
