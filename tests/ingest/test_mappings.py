@@ -4,16 +4,18 @@ import io
 import json
 import random
 import tomllib
+from datetime import UTC, datetime
+from zoneinfo import ZoneInfo
 
 import msgspec
 import pytest
 
 from splitcast.errors import InputError
-from splitcast.ingest.files import parse_files
+from splitcast.ingest.files import parse_files, read_readings_file
 from splitcast.ingest.formats import xpath_records
 from splitcast.ingest.parser import create_site_parser
 from splitcast.ingest.samples.mapping import FeedMapping, read_mapping
-from splitcast.ingest.samples.source import Source
+from splitcast.ingest.samples.source import Source, create_description
 from tests.support.payloads import (
     CASES,
     MAPPING_DIRECTORY,
@@ -265,3 +267,76 @@ def test_encoding_option_applies_to_xml(declaration):
     parser = create_site_parser(source, create_configuration(None, ["ä"]), NOW)
     parsed = parser.parse_stream(io.BytesIO(text.encode("cp1252")), "input")
     assert get_values(parsed) == {(START, "ä", "flow"): 5}
+
+
+@pytest.mark.parametrize("name", ['"Old Main St', '"Old\nMain St"', '5" pipe'])
+def test_quote_in_a_csv_cell_hides_no_later_row(name):
+    rows = (f"a,{START + 60 * x},{x},{name if x == 1 else 'Main St'}\n" for x in range(5))
+    parsed = parse_document("id,t,n,name\n" + "".join(rows), format="csv")
+    assert list(get_values(parsed).values()) == list(range(5))
+
+
+def test_later_csv_header_applies_to_the_rows_after_it():
+    text = f"id,t,n,speed\na,{START},5,80\nid,t,speed,n\na,{START + 60},80,6\n"
+    assert list(get_values(parse_document(text, format="csv")).values()) == [5, 6]
+
+
+@pytest.mark.parametrize("position", ["within", "after"])
+def test_unaligned_local_times_have_both_passes_of_a_repeated_hour(position):
+    start, zone = int(datetime(2025, 10, 25, 23, tzinfo=UTC).timestamp()), ZoneInfo("Europe/Berlin")
+    times = [datetime.fromtimestamp(start + 60 * index + 20, zone) for index in range(240)]
+    records = [{"id": "a", "t": f"{time:%F %T}", "n": index} for index, time in enumerate(times)]
+    parsed = parse_document(records, time_position=position, time_zone=zone.key)
+    first = start - 60 * (position == "after")
+    assert get_values(parsed) == {(first + 60 * x, "a", "flow"): x for x in range(240)}
+
+
+def test_later_date_proves_the_order_of_earlier_ones():
+    records = [{"id": "a", "t": f"{day:02}/11/2025 08:00", "n": day} for day in range(1, 31)]
+    assert list(get_values(parse_document(records)).values()) == list(range(1, 31))
+
+
+def test_dotted_dates_with_the_month_first_need_the_date_order():
+    text = "timestamp,detector_id,flow\n03.12.2024 08:00,a,1\n03.13.2024 08:00,a,2\n"
+    with pytest.raises(InputError, match="date_order"):
+        parse_body(text)
+    assert parse_body(text, date_order="mdy").accepted_count == 2
+
+
+def test_index_among_siblings_continues_across_blocks(monkeypatch):
+    monkeypatch.setattr(xpath_records, "BLOCK_SIZE", 1 << 16)
+    counts = "".join(f"<n>{index % 50}</n>{' ' * 100}" for index in range(2000))
+    fields = {"records": "//n", "detector": "../@id", "time": "../@t", "format": "xml"}
+    fields |= {"period_index": "count(preceding-sibling::*)"}
+    flow = {"value": ".", "unit": "veh/interval"}
+    parsed = parse_document(f'<s id="a" t="{TIME}">{counts}</s>', flow=flow, **fields)
+    assert get_values(parsed) == {(START + 60 * x, "a", "flow"): x % 50 for x in range(2000)}
+
+
+def test_option_that_a_mapping_would_ignore_is_refused():
+    source = Source(mapping=msgspec.convert(DEFAULTS, FeedMapping))
+    assert create_description({"encoding": "cp1252", "flow_unit": None}, source).encoding
+    with pytest.raises(InputError, match="--flow-unit"):
+        create_description({"flow_unit": "veh/h"}, source)
+
+
+def test_longer_period_of_a_mapping_is_divided_in_any_file(tmp_path):
+    records = [{"id": "a", "t": START + 300 * index, "n": 10} for index in range(2)]
+    (path := tmp_path / "flows.json").write_text(json.dumps(records))
+    source = Source(mapping=msgspec.convert(DEFAULTS | {"period": 300}, FeedMapping))
+    block, _ = read_readings_file(path, target="flow", description=source, interval_s=60)
+    assert block.values["flow"].ravel().tolist() == [2] * 10
+
+
+@pytest.mark.parametrize(("fault", "minutes"), [({"lane": None}, [1]), ({"t": "noon"}, [])])
+def test_rejected_class_does_not_count_as_zero(fault, minutes):
+    records = [{"id": "a", "t": START + 60 * x, "lane": "truck", "n": 5} for x in range(2)]
+    records.append({"id": "a", "t": START, "lane": "car", "n": 50} | fault)
+    parsed = parse_document(records, lane="lane", lane_count="all", absent_lanes="zero")
+    assert get_values(parsed) == {(START + 60 * minute, "a", "flow"): 5 for minute in minutes}
+
+
+def test_literal_z_of_a_time_format_is_utc():
+    fields = {"time_format": "%Y-%m-%dT%H:%M:%SZ", "time_zone": "Europe/Berlin"}
+    parsed = parse_document([{"id": "a", "t": TIME, "n": 5}], **fields)
+    assert get_values(parsed) == {(START, "a", "flow"): 5}

@@ -41,6 +41,7 @@ def parse_files(
     for path in data_paths:
         with _open_stream(path, open_file) as stream:
             results.append(parser.parse_stream(stream, str(path)))
+    parser.check_file_spacing()
     parser.sum_remaining_parts()
     count_overlaps(results)
     return results
@@ -96,7 +97,8 @@ def read_readings_file(
 
     parsed = parse_file(None)
     if interval_s and interval_s != parsed.interval_s:
-        is_coarser = interval_s % parsed.interval_s and not description.source_interval
+        is_stated = description.source_interval or getattr(description, "mapping", None)
+        is_coarser = interval_s % parsed.interval_s and not is_stated
         if is_coarser and any(entry.row_count > 1 for entry in parsed.blocks):
             raise InputError(
                 f"{path} has an interval of {parsed.interval_s} s; the region's is {interval_s} s"

@@ -125,25 +125,21 @@ class CatchUp:
     def _iterate_pieces(self, fetcher: PageFetcher) -> Iterator[Poll]:
         """If a reading may have records on several pages, only the last piece has results."""
         reader, digests = self._reader, set[int]()
-        first_source_time, offsets = self._clock.create_source_time(), [0]
-        with tempfile.TemporaryFile() as spool:
+        first_source_time = self._clock.create_source_time()
+        with tempfile.TemporaryFile() as file:
+            spooled = _SpooledPages(file)
             while not fetcher.is_finished:
                 poll = Poll(source_time=self._clock.create_source_time(), has_backlog=True)
                 with ExitStack() as files:
                     pages = [item.content for item in self._fetch_pages(fetcher, files, digests)]
-                    if not reader.has_multi_record_readings or (
-                        fetcher.is_finished and not offsets[-1]
-                    ):
-                        poll.results = reader.parse_documents(pages, REPLY) if pages else []
-                    else:
+                    if spooled or (reader.has_multi_record_readings and not fetcher.is_finished):
                         for page in pages:
-                            shutil.copyfileobj(page, spool)
-                            offsets.append(spool.tell())
-                if fetcher.is_finished and offsets[-1]:
+                            spooled.append_page(page)
+                    elif pages:
+                        poll.results = reader.parse_documents(pages, REPLY)
+                if spooled and fetcher.is_finished:
                     poll.source_time = first_source_time
-                    poll.results = reader.parse_backlog(
-                        _iterate_spooled_pages(spool, offsets), REPLY
-                    )
+                    poll.results = reader.parse_backlog(spooled, REPLY)
                 yield poll
 
     def _fetch_pages(
@@ -176,11 +172,24 @@ class CatchUp:
             self.progress = poll.progress = progress
 
 
-def _iterate_spooled_pages(spool: IO[bytes], offsets: list[int]) -> Iterator[IO[bytes]]:
-    spool.seek(0)
-    for start, end in pairwise(offsets):
-        with tempfile.SpooledTemporaryFile(MAX_MEMORY_BYTES) as page:
-            for offset in range(start, end, MAX_MEMORY_BYTES):
-                page.write(spool.read(min(MAX_MEMORY_BYTES, end - offset)))
-            page.seek(0)
-            yield page
+class _SpooledPages:
+    """Pages in one temporary file. They can be iterated several times, and only one is open."""
+
+    def __init__(self, file: IO[bytes]) -> None:
+        self._file, self._offsets = file, [0]
+
+    def __len__(self) -> int:
+        return len(self._offsets) - 1
+
+    def __iter__(self) -> Iterator[IO[bytes]]:
+        self._file.seek(0)
+        for start, end in pairwise(self._offsets):
+            with tempfile.SpooledTemporaryFile(MAX_MEMORY_BYTES) as page:
+                for offset in range(start, end, MAX_MEMORY_BYTES):
+                    page.write(self._file.read(min(MAX_MEMORY_BYTES, end - offset)))
+                page.seek(0)
+                yield page
+
+    def append_page(self, page: IO[bytes]) -> None:
+        shutil.copyfileobj(page, self._file)
+        self._offsets.append(self._file.tell())

@@ -8,7 +8,7 @@ import csv
 import io
 import json
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import chain, islice, zip_longest
 from typing import IO, Any
 
@@ -27,7 +27,7 @@ from splitcast.ingest.formats.json_format import check_json_size
 from splitcast.ingest.samples.mapping import FeedMapping, list_texts
 from splitcast.ingest.samples.sample_set import ReadContext
 from splitcast.ingest.samples.source import format_option
-from splitcast.region.table import DELIMITERS, QUOTED_TEXT
+from splitcast.region.table import DELIMITERS, QUOTED_TEXT, Table
 
 QUOTED_CELL_PATTERN = re.compile(f'(?<![^{DELIMITERS}\r\n])"{QUOTED_TEXT}"?')
 MAX_LINE_LENGTH = 1 << 24
@@ -185,14 +185,37 @@ def _parse_line(line: str) -> Any:
         return None
 
 
+def _split_lines(lines: Iterable[str], delimiter: str) -> Iterator[list[str]]:
+    reader = csv.reader(lines, delimiter=delimiter)
+    return (cells for row in reader if any(cells := [cell.strip() for cell in row]))
+
+
+def _iterate_body(lines: Iterator[str], delimiter: str, column_count: int) -> Iterator[list[str]]:
+    """After an unclosed quote, the rest is read at once. That tells a line break from a mistake."""
+    for line in lines:
+        if line.count('"') % 2:
+            header = ("",) * (column_count or line.count(delimiter) + 1)
+            table = Table("the table", header, delimiter, 0, line + "".join(lines), has_times=True)
+            yield from (cells for _, cells in table.iterate_rows())
+        else:
+            yield from _split_lines([line], delimiter)
+
+
 def _iterate_rows(lines: Iterator[str], header_row_count: int) -> Iterator[dict[str, Any] | None]:
     """`_row` has the cells by position, and `_cells` has each with the labels above it."""
     head = list(islice(filter(str.strip, lines), header_row_count + 1))
     unquoted_head = QUOTED_CELL_PATTERN.sub("", "".join(head))
-    reader = csv.reader(chain(head, lines), delimiter=max(DELIMITERS, key=unquoted_head.count))
-    rows = (cells for row in reader if any(cells := [cell.strip() for cell in row]))
-    headers = list(map(list, zip_longest(*islice(rows, header_row_count), fillvalue="")))
+    delimiter, lines = max(DELIMITERS, key=unquoted_head.count), chain(head, lines)
+    header_rows = list(islice(_split_lines(lines, delimiter), header_row_count))
+    headers = list(map(list, zip_longest(*header_rows, fillvalue="")))
+    # A count may equal a label that is a number.
+    words = {label for row in header_rows[:1] for label in row if any(map(str.isalpha, label))}
+    rows = _iterate_body(lines, delimiter, len(headers))
     for row in rows:
+        if 2 * len(words.intersection(row)) > len(words):  # files that were concatenated
+            header_rows = [row, *islice(rows, header_row_count - 1)]
+            headers = list(map(list, zip_longest(*header_rows, fillvalue="")))
+            continue
         if any(row[len(headers) or len(row) :]):
             yield None
             continue

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 from functools import lru_cache, partial
-from typing import IO, Any
+from typing import IO, Any, Literal
 
 import numpy as np
 from msgspec import structs
@@ -14,12 +14,14 @@ from splitcast.ingest.formats.expressions import RecordReader, build_mapping_err
 from splitcast.ingest.formats.mapped_times import convert_time
 from splitcast.ingest.samples.cells import encode_column, quote_text
 from splitcast.ingest.samples.detector_index import UNKNOWN_DETECTOR
+from splitcast.ingest.samples.evidence import Evidence
 from splitcast.ingest.samples.lanes import NAME_SEPARATOR, Lanes
 from splitcast.ingest.samples.mapping import ALL_LANES, FeedMapping, ValueMapping, list_texts
 from splitcast.ingest.samples.sample_set import ReadContext, SampleSet
 from splitcast.ingest.samples.samples import ERROR_CODES, InputFacts, create_samples
 from splitcast.ingest.samples.source import MAX_PERIOD_S
-from splitcast.ingest.samples.timestamps import ANY_TIME, UNIT_SECONDS, parse_period
+from splitcast.ingest.samples.timestamps import ANY_TIME, INVALID_TIME, UNIT_SECONDS, parse_period
+from splitcast.ingest.tables.table_reader import check_date_order
 from splitcast.schema.quantities import Quantity
 
 BATCH_ROW_COUNT = 5000
@@ -49,17 +51,27 @@ class _Row:
 def read_mapped(
     streams: Iterable[IO[bytes]], mapping: FeedMapping, context: ReadContext
 ) -> SampleSet:
-    """`streams` are the pages of one input, so a detector's lanes may be on several."""
-    reader = _MappedReader(mapping, context)
-    for stream in streams:
-        reader.add_document(stream)
-    reader.flush_rows()
-    return reader.sample_set
+    """`streams` are the pages of one input, so a detector's lanes may be on several.
+
+    They are iterated again if a later time proves what an earlier one needed, such as a date order.
+    """
+    position: Literal["start", "end"] = "end" if mapping.time_position == "end" else "start"
+    evidence = Evidence(structs.replace(context.description, time_position=position))
+    while True:
+        reader = _MappedReader(mapping, context, evidence)
+        for stream in streams:
+            stream.seek(0)
+            reader.add_document(stream)
+        reader.flush_rows()
+        if evidence.is_contradicted("date_order"):
+            check_date_order(evidence, reader.sample_set, context.source)
+        if not evidence.pop_late_proofs():
+            return reader.sample_set
 
 
 def check_mapping(mapping: FeedMapping, context: ReadContext) -> None:
     """Raise InputError if an expression is invalid."""
-    _MappedReader(mapping, context)
+    _MappedReader(mapping, context, Evidence(context.description))
 
 
 def create_record_reader(mapping: FeedMapping, context: ReadContext) -> RecordReader:
@@ -75,10 +87,10 @@ def create_record_reader(mapping: FeedMapping, context: ReadContext) -> RecordRe
 class _MappedReader:
     """Converts each record to a row per lane, and adds the rows to `sample_set` in batches."""
 
-    def __init__(self, mapping: FeedMapping, context: ReadContext) -> None:
+    def __init__(self, mapping: FeedMapping, context: ReadContext, evidence: Evidence) -> None:
         self._mapping, self._records = mapping, create_record_reader(mapping, context)
         self._quantities, self._width = mapping.get_quantities(), mapping.count_value_lanes()
-        self.sample_set = _create_sample_set(mapping, context)
+        self.sample_set = _create_sample_set(mapping, context, evidence)
         self._rows: list[_Row] = []
         self._record_count = self._row_count = 0
         # Where quantities are separate records, the first row of each reading collects them.
@@ -159,9 +171,22 @@ class _MappedReader:
         except (ValueError, OverflowError) as error:
             row.error = str(error)
         is_valid = self._is_valid(record)
+        if self._mapping.absent_lanes == "zero" and self.sample_set.lanes is not None:
+            self._check_usability(row, detector, self.sample_set.lanes)
         for index in range(self._width):
             values = (x[index % len(x)] if x and is_valid else math.nan for x in columns)
             self._add_row(replace(row, lane=f"{lane}{NAME_SEPARATOR}{index}", values=tuple(values)))
+
+    def _check_usability(self, row: _Row, detector: int, lanes: Lanes) -> None:
+        """The lane of a record that is rejected before its sum must not count as absent."""
+        parser = self.sample_set.time_parser
+        first, second, _ = (int(item) for item in parser.parse_texts([row.time])[:, 0])
+        if row.time == ANY_TIME or first == INVALID_TIME:
+            lanes.record_unusable_row(detector, None)
+        elif row.error:
+            for time in (first, second):
+                start = time - row.period_s if self.sample_set.is_end_time else time
+                lanes.record_unusable_row(detector, round(start / row.period_s) * row.period_s)
 
     def _read_time(self, record: Any, row: _Row) -> None:
         period, time = self._get_period(record), self._get_time(record)
@@ -255,7 +280,7 @@ class _MappedReader:
         return read_values
 
 
-def _create_sample_set(mapping: FeedMapping, context: ReadContext) -> SampleSet:
+def _create_sample_set(mapping: FeedMapping, context: ReadContext, evidence: Evidence) -> SampleSet:
     """What the mapping states replaces the options of the source description."""
     quantities, description = mapping.get_quantities(), context.description
     fixed_period_s = None
@@ -276,7 +301,7 @@ def _create_sample_set(mapping: FeedMapping, context: ReadContext) -> SampleSet:
         has_combined_lanes=True,
         read_columns={role: list(list_texts(texts)) for role, texts in columns.items() if texts},
     )
-    sample_set = SampleSet(replace(context, description=description), facts)
+    sample_set = SampleSet(replace(context, description=description), facts, evidence)
     if mapping.lane or mapping.count_value_lanes() > 1:
         sample_set.lanes = Lanes(context.detectors, None, mapping.absent_lanes == "zero")
     return sample_set

@@ -6,9 +6,10 @@ from datetime import UTC, datetime, timedelta, tzinfo
 
 from splitcast.ingest.samples.cells import quote_text
 from splitcast.ingest.samples.mapping import FeedMapping, list_texts
-from splitcast.ingest.samples.timestamps import TimeParser
+from splitcast.ingest.samples.timestamps import PASS_SEPARATOR, TimeParser
 
 ABBREVIATION_PATTERN = re.compile(r"\b[A-Z]{3,5}\b")
+LITERAL_UTC_PATTERN = re.compile(r"(%[HMSfTXR]\s?Z|UTC|GMT)$")  # as in %H:%M:%SZ
 EXCESS_DIGITS_PATTERN = re.compile(r"(?<=\.\d{6})\d+")  # %f reads at most microseconds
 
 
@@ -28,11 +29,12 @@ def convert_time(
     if is_aligned and not mapping.period_index:
         return text
     first, second, _ = parser.parse_text(text)
-    if first != second:
-        raise ValueError(parser.describe_transition(first < second))
+    if first > second:
+        raise ValueError(parser.describe_transition(is_repeated=False))
+    times = [first] if first == second else [first, second]  # the passes of a repeated hour
     if not is_aligned:
-        first = (first // period_s - (mapping.time_position == "after")) * period_s
-    return f"{first + period_index * period_s:010}"
+        times = [(x // period_s - (mapping.time_position == "after")) * period_s for x in times]
+    return PASS_SEPARATOR.join(f"{time + period_index * period_s:010}" for time in times)
 
 
 def _parse_formatted_time(text: str, formats: tuple[str, ...], zone: tzinfo) -> datetime:
@@ -43,6 +45,8 @@ def _parse_formatted_time(text: str, formats: tuple[str, ...], zone: tzinfo) -> 
             moment = None
             with suppress(ValueError, re.error):
                 moment = datetime.strptime(text, time_format.replace("%Z", name))
+            if moment and not moment.tzinfo and LITERAL_UTC_PATTERN.search(time_format):
+                return moment.replace(tzinfo=UTC)
             if moment:
                 return _apply_abbreviation(moment, name, zone) if name else moment
     raise ValueError(f"it does not match the mapping's time_format {quote_text(formats[0])}")

@@ -35,6 +35,8 @@ class XPathReader:
         self.names, self.has_filter = frozenset[str](), "[" in first
         self.has_record_list: bool | None = None
         match = STREAMED_PATH_PATTERN.fullmatch(first)
+        if match and not others and _selects_siblings(mapping, match[1], first):
+            match = None  # a block lacks the records of earlier blocks, and those of later ones
         self._streamed_names = [match[1]] if match else []
         first = f"descendant-or-self::{first[2:]}" if match else first
         self._record_paths = [_compile_path("records", text) for text in (first, *others)]
@@ -86,6 +88,13 @@ class XPathReader:
                 yield from self._select_records(record, level + 1)
             else:
                 yield record
+
+
+def _selects_siblings(mapping: FeedMapping, name: str, path: str) -> bool:
+    """Return whether `path` selects the elements `name`, and an expression the others of them."""
+    pattern = rf"(-sibling::|(?<!\.\./)\.\./)(\*|node\(|{re.escape(name)}(?![\w.-]))"
+    is_record = "/" not in re.sub(r"\[.*\]", "", path[2:])
+    return is_record and bool(re.search(pattern, repr(mapping)))
 
 
 def _compile_path(key: str, text: str) -> Any:

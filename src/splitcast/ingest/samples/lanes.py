@@ -36,6 +36,7 @@ class Lanes:
         self._detectors, self._is_absent_zero = detectors, is_absent_zero
         self._lane_count = lane_count
         self._stated_counts: dict[int, int] = {}  # by detector
+        self._unusable_detectors, self._unusable_keys = set[int](), set[int]()
         self._series: dict[tuple[int, str], int] = {}
         self._unreadable_speed_keys = np.zeros(0, np.int64)
 
@@ -59,6 +60,13 @@ class Lanes:
     def require_count(self, detector: int, lane_count: int) -> None:
         """If the records of a detector state different counts, the largest applies to all."""
         self._stated_counts[detector] = max(lane_count, self._stated_counts.get(detector, 0))
+
+    def record_unusable_row(self, detector: int, start: int | None) -> None:
+        """Make the reading at `start` incomplete. If that is unknown, all of `detector` are."""
+        if start is None:
+            self._unusable_detectors.add(detector)
+        else:
+            self._unusable_keys.add(start << 24 | detector)
 
     def list_detectors(self) -> NDArray[np.int32]:
         """Return the detector of each series."""
@@ -98,6 +106,9 @@ class Lanes:
         is_complete &= np.maximum.reduceat(samples["period_s"], starts) == np.minimum.reduceat(
             samples["period_s"], starts
         )
+        if self._unusable_detectors or self._unusable_keys:
+            is_complete &= ~np.isin(sums["detector"], list(self._unusable_detectors))
+            is_complete &= ~np.isin(get_keys(sums), list(self._unusable_keys))
         flows, speeds, occupancies = (samples[name].astype(np.float64) for name in QUANTITIES)
         sums["flow"] = np.add.reduceat(flows, starts)
         sums["occupancy"] = np.add.reduceat(occupancies, starts) / counts

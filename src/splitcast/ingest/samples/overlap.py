@@ -29,12 +29,18 @@ def count_overlaps(results: Sequence[ParsedReadings]) -> None:
                 conflict_counts[pair] = conflict_counts.get(pair, 0) + conflict_count
         active.append((entry, index))
     for (first, second), count in conflict_counts.items():
-        if count > max(1, results[first].accepted_count / 2, results[second].accepted_count / 2):
+        if count > 1 and all(2 * count > _count_readings(results[x]) for x in (first, second)):
             raise InputError(
                 f"{results[first].source} and {results[second].source} give other values for the "
                 f"same {count:,} readings; if they are different detectors, make the ids distinct "
                 f"with {format_option('detector_column')}, or else import one file at a time"
             )
+
+
+def _count_readings(result: ParsedReadings) -> int:
+    """Unlike `accepted_count`, it counts the lanes or parts of a reading as one."""
+    blocks = (block for block in result.blocks.load_blocks() if result.target in block.values)
+    return sum(int(np.count_nonzero(~np.isnan(block.values[result.target]))) for block in blocks)
 
 
 def _compare_blocks(first: SpooledBlock, second: SpooledBlock, target: Quantity) -> tuple[int, int]:

@@ -7,6 +7,7 @@ Only timestamps count: no value and no earlier input does (journal/stated-period
 import math
 from collections import Counter
 from collections.abc import Iterator
+from dataclasses import replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -35,6 +36,40 @@ MIN_COARSE_ROW_COUNT = 6  # of a detector; fewer may be corrections
 MAX_GRID_CHANCE = 0.05
 MAX_JITTER = 1 / 8  # of a coarser period
 OPTION = format_option("source_interval")
+
+
+class SingleRowFiles:
+    """Collects the files of an import in which no detector has two times, and so a spacing."""
+
+    def __init__(self) -> None:
+        self._rows: SampleSet | None = None
+        self._target: Quantity = "flow"
+        self._file_count = 0
+
+    def add_file(self, sample_set: SampleSet, target: Quantity) -> None:
+        if sample_set.has_several_times and _measure_spacing(sample_set).gap_counts:
+            return
+        for samples in filter(len, _iterate_unstated(sample_set)):
+            if self._rows is None:
+                context = replace(sample_set.context, source="the import")
+                self._rows, self._target = SampleSet(context, sample_set.facts), target
+                self._rows.is_end_time = sample_set.is_end_time
+            lanes = sample_set.lanes
+            self._rows.add_resolved_samples(
+                (lanes.restore_detectors(samples) if lanes else samples).copy()
+            )
+        self._file_count += 1
+
+    def check_period(self) -> None:
+        """Each row was read as one interval. Raise InputError unless that fits their spacing."""
+        if self._rows is None or self._file_count < 2:
+            return
+        interval_s = self._rows.context.interval_s or DEFAULT_INTERVAL_S
+        if (period_s := find_file_period(self._rows, interval_s, self._target)) != interval_s:
+            raise InputError(
+                f"the rows of the files are {period_s} s apart, but the region's interval is "
+                f"{interval_s} s; set {OPTION} to the seconds that a row covers"
+            )
 
 
 def infer_interval(sample_set: SampleSet) -> int:

@@ -174,6 +174,11 @@ class SampleSet:
         if self.has_several_times:
             self.direction += int(np.sign(np.diff(samples["timestamp"])).sum())
 
+    def add_resolved_samples(self, samples: Samples) -> None:
+        """Add those of another SampleSet of the same detectors."""
+        self.sample_count += len(samples)
+        self._keep_samples(samples)
+
     def get_unit(self, quantity: Quantity) -> str | None:
         """Return the unit of `quantity` that the input or the description states."""
         description = self.context.description

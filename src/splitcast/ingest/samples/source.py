@@ -24,6 +24,19 @@ from splitcast.system.files import PRIVATE_MODE, read_toml, write_toml
 SOURCE_VERSION = 2
 MAX_PERIOD_S = 86_400
 MAX_DECLARED_DELAY_S = 3500  # a row that may be an hour late fits both passes of that hour
+# The options that a mapping does not replace
+MAPPING_OPTIONS = frozenset(
+    [
+        "encoding",
+        "time_zone",
+        "date_order",
+        "time_suffix",
+        "max_delay",
+        "source_interval",
+        "error_codes",
+        "quantity",
+    ]
+)
 NAME_PATTERN = re.compile(r"[A-Za-z0-9_-]{1,64}")
 LANE_COUNT_PATTERN = re.compile(rf"[1-9][0-9]{{0,5}}|{ALL_LANES}")
 
@@ -193,6 +206,13 @@ class _SavedDescriptions(msgspec.Struct, kw_only=True, forbid_unknown_fields=Tru
 
 def create_description(fields: Mapping[str, object], saved: Source) -> Source:
     """Return `saved`, overridden by the `fields` that are not None."""
+    given = {name for name, value in fields.items() if value is not None}
+    if saved.mapping and (
+        unused := given & {*SourceDescription.__struct_fields__} - MAPPING_OPTIONS
+    ):
+        raise InputError(
+            f"{format_option(min(unused))} has no effect beside a mapping; state it in the mapping"
+        )
     values = {name: getattr(saved, name) for name in SourceDescription.__struct_fields__}
     values |= {name: value for name, value in fields.items() if value is not None}
     try:

@@ -28,6 +28,7 @@ INVALID_TIME = -(1 << 40)
 ANY_TIME = "0000000000"  # for a record of an unknown detector, whose time is not read
 MAX_CACHED_PARTS = 10_000
 ZONE_SEPARATOR = "\0"  # between a time and the zone that its row states
+PASS_SEPARATOR = "\1"  # between the two Unix times that a mapping computes in a repeated hour
 # The dates that databases and spreadsheets give to a time of day.
 PLACEHOLDER_DATE_PATTERN = re.compile(
     r"(1970|190[04]|2000|0001)\W0?1\W0?[01]|0?[01]\W0?[01]\W(1970|190[04]|2000|0001)"
@@ -86,6 +87,7 @@ class TimeParser:
         self.skipped_hour_starts: set[int] = set()
         self.has_local_times = False  # some time has no UTC offset and no zone cell
         self._indexes, self._times = TextIndex(), array("q")
+        self._dotted_dates: dict[str, str] = {}  # the first of each order
         self._get_day = lru_cache(MAX_CACHED_PARTS)(self._parse_day)
         self._get_clock = lru_cache(MAX_CACHED_PARTS)(self._parse_clock)
 
@@ -138,6 +140,9 @@ class TimeParser:
                 return self.parse_text(f"{text[:8]}T{text[8:]}{suffix}")
             if digit_count == 5:
                 return self._combine_parts(match[1], _Clock(number % 1 * DAY_S), zone_name)
+        if PASS_SEPARATOR in text:
+            first, _, second = text.partition(PASS_SEPARATOR)
+            return Time(self.parse_text(first).first, self.parse_text(second).first)
         if match := RANGE_PATTERN.fullmatch(text):
             start = self.parse_text(match[1] + suffix)
             period_s = parse_period(match[2]) or _compute_period(
@@ -218,6 +223,7 @@ class TimeParser:
             order = "dmy"
         elif separator == ".":
             order = order or "dmy"
+            self._record_dotted_date(match[0], "mdy" if int(first) <= 12 < int(second) else "dmy")
         else:
             # With a two-digit year, a first field above 12 may be the day or the year.
             if int(second) <= 12 < int(first) <= 31 and len(third) == 4:
@@ -233,6 +239,13 @@ class TimeParser:
             raise ValueError(f"{month!r} is not an English month name")
         month_number = MONTHS.index(month[:3].lower()) + 1 if month.isalpha() else int(month)
         return int(year) + (2000 if len(year) == 2 else 0), month_number, int(day)
+
+    def _record_dotted_date(self, text: str, order: str) -> None:
+        """Such dates count as day first, unless one such as 03.13.2025 contradicts that."""
+        self._dotted_dates.setdefault(order, text)
+        if len(self._dotted_dates) > 1:
+            for key, example in self._dotted_dates.items():
+                self._evidence.add_proof("date_order", key, example)
 
     def _parse_clock(self, text: str) -> _Clock | None:
         if (match := CLOCK_RANGE_PATTERN.fullmatch(text)) and self._is_range(match):

@@ -61,13 +61,13 @@ def read_table(
                 if evidence.pop_late_proofs():
                     break
             else:
-                _check_date_order(evidence, reader.sample_set, context.source)
+                check_date_order(evidence, reader.sample_set, context.source)
                 reader.check_time_position()
                 reader.notes.update_facts()
                 return reader.sample_set
 
 
-def _check_date_order(evidence: Evidence, sample_set: SampleSet, source: str) -> None:
+def check_date_order(evidence: Evidence, sample_set: SampleSet, source: str) -> None:
     """Raise InputError if dates prove two orders, or if most are ambiguous (in a matrix, any)."""
     proofs, findings = evidence.get_proofs("date_order"), sample_set.findings
     if len(proofs) > 1:
