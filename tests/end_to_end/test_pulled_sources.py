@@ -33,8 +33,8 @@ flow = {value = "rate", unit = "veh/h"}
 # The worker is forked from the server, and so inherits the replaced method.
 ENDLESS_SCREENING_PROGRAM = """
 import runpy, threading
-from splitcast.worker.runtime import SiteRuntime
-SiteRuntime.update_history = lambda _: threading.Event().wait()
+from splitcast.worker.maintenance import Maintenance
+Maintenance.run_queue = Maintenance.run_passes = lambda _: threading.Event().wait()
 runpy.run_module("splitcast", run_name="__main__")
 """
 

@@ -1,10 +1,15 @@
 """Files and messages are stored once, in their order, whatever is repeated after a restart."""
 
 import gzip
+import json
 import os
 import re
 
+import pytest
+
+from splitcast.sources import mqtt_source
 from splitcast.storage.readings.changes import plan_post
+from tests.sources.test_http_source import create_mapping, list_codes
 from tests.support import datex
 from tests.support.cluster import wait_until
 from tests.support.feed_servers import needs_mosquitto, run_broker
@@ -146,3 +151,22 @@ def test_redelivered_and_retained_messages_replace_no_correction(site, tmp_path)
         broker.publish_messages(format_csv(1, 1))
         site.wait_for_flows({(1, "a"): 1})
     assert site.get_flows() == {(0, "a"): 50, (1, "a"): 1}
+
+
+@needs_mosquitto
+@pytest.mark.parametrize("last_rows", [[], [{"id": "a", "t": START, "n": 9}], "<broken"])
+def test_burst_is_acknowledged_unparsed_and_shares_writes(site, tmp_path, monkeypatch, last_rows):
+    monkeypatch.setattr(mqtt_source, "BATCH_DURATION_S", 0.2)
+    monkeypatch.setattr(mqtt_source, "MAX_QUEUE_DELAY_S", 60)
+    rows = [[{"id": "a", "t": START + 60 * minute, "n": 1}] for minute in range(100)]
+    last = last_rows if last_rows == "<broken" else json.dumps({"rows": last_rows})
+    with run_broker(tmp_path) as broker:
+        site.start_source(create_mapping(), mqtt=broker.url)
+        site.run_poll()
+        broker.publish_messages(*(json.dumps({"rows": item}) for item in rows), last)
+        assert not any(site.run_poll().results for _ in range(3))
+        site.start_source(create_mapping(), mqtt=broker.url)  # 40 are only in the store
+        expected = {(minute, "a"): 1 for minute in range(100)}
+        site.wait_for_flows(expected | ({(0, "a"): 9} if len(last_rows) == 1 else {}))
+    site.run_polls(lambda poll: "source_unreachable" in list_codes(poll))
+    assert not any("queued" in name for name in site.service.read_saved_source("feed").documents)

@@ -135,3 +135,13 @@ def test_no_proxy_may_list_address_ranges(site, monkeypatch):
     assert [request.path for request in proxy.requests] == ["http://feed.invalid/flows"]
     hosts = "::1", "fd00::5", "10.1.2.3", "feed.example.org"
     assert not any(find_proxy_url("http", host, 80) for host in hosts)
+
+
+def test_reply_without_framing_leaves_no_validator_and_no_cache_may_answer(site):
+    reply = format_reply(format_csv(1), Content_Length=None, ETag='"1"')
+    with run_feed_server(lambda _: reply) as feed:
+        site.start_source(url=feed.url)
+        for _ in range(2):
+            site.run_poll()
+    headers = feed.requests[-1].headers
+    assert (headers["If-None-Match"], headers["Cache-Control"]) == (None, "max-age=0")

@@ -12,6 +12,7 @@ from splitcast.schema.readings import ReadingParts
 from splitcast.storage.backup.restoration import Restoration
 from splitcast.storage.backup.salvage import salvage_store
 from splitcast.storage.readings.changes import ChangePlanner, plan_post, run_operations
+from splitcast.storage.readings.chunks import EMPTY_BLOCK
 from splitcast.storage.readings.operations import (
     ExpireReadings,
     SourceUpdate,
@@ -192,3 +193,20 @@ def test_poll_of_only_unaligned_rows_reaches_the_observer(site):
         site.start_source(url=feed.url)
         site.run_poll()
     assert [x.posted_rows.unstated[0].tolist() for x in observed] == [[[0], [START + 30]]]
+
+
+@pytest.mark.parametrize("segment_bytes", [1, FULL_SEGMENT_BYTES])
+def test_one_revised_part_revises_a_corrected_or_deleted_reading(store, monkeypatch, segment_bytes):
+    monkeypatch.setattr("splitcast.storage.readings.pulled.FULL_SEGMENT_BYTES", segment_bytes)
+
+    def pull_part(offset_s, flow, detector_ids="abcd"):
+        pull_block(store, create_flows({(START + offset_s, x): flow for x in detector_ids}), 30)
+
+    pull_part(0, 4)
+    pull_part(30, 90)
+    delete_minute(store, 0, "a")
+    store.apply_operation(plan_post(create_block([0], "bd", flow=12)))
+    part = ReadingParts(30, create_block([0], "c", flow=5))  # this correction stays
+    store.apply_operation(plan_post(EMPTY_BLOCK, [part]))
+    pull_part(30, 7, "abc")
+    assert get_flows(store) == {(0, "a"): 11, (0, "b"): 11, (0, "c"): 12, (0, "d"): 12}

@@ -7,6 +7,7 @@ from itertools import count
 
 import pytest
 
+from splitcast.sources import mqtt_source
 from splitcast.storage.readings.operations import ExpireReadings
 from tests.sources.test_http_source import get_query
 from tests.sources.test_repeated_values import delete_minute
@@ -66,7 +67,8 @@ def run_mqtt_feed(directory, generator):
     "run_feed",
     [run_url_feed, run_directory_feed, pytest.param(run_mqtt_feed, marks=needs_mosquitto)],
 )
-def test_store_equals_the_model(site, tmp_path, wall_clock, run_feed, seed):
+def test_store_equals_the_model(site, tmp_path, wall_clock, monkeypatch, run_feed, seed):
+    monkeypatch.setattr(mqtt_source, "MIN_BURST_MESSAGE_COUNT", 2 + 4 * seed)
     generator, new_flows, sent, expected = random.Random(seed), count(1), {}, {}
     right_time = wall_clock.now
 

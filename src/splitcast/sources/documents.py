@@ -1,6 +1,7 @@
 """Decompresses and parses the documents that a source has fetched."""
 
 import gzip
+import io
 import math
 import time
 import zlib
@@ -20,11 +21,12 @@ from splitcast.ingest.parser import (
     create_site_parser,
 )
 from splitcast.ingest.request import GZIP_SIGNATURE
+from splitcast.ingest.samples.mapping import ALL_LANES
 from splitcast.ingest.samples.report import ParsedReadings
 from splitcast.ingest.samples.source import find_options
 from splitcast.ingest.samples.timestamps import format_timestamp
 from splitcast.sources.messages import SourceTask
-from splitcast.sources.polls import SourceError
+from splitcast.sources.polls import ORDINARY_CAUSES, SourceError
 from splitcast.sources.site_tables import KnownSites
 
 MAX_CELL_COUNT = 100_000_000
@@ -162,6 +164,23 @@ class DocumentReader:
                     results.append(parser.parse_stream(stream, name))
                     parser.sum_remaining_parts()
         return results
+
+    def parse_independent_documents(self, contents: list[bytes]) -> ParsedReadings | None:
+        """Parse small documents as one input, which is much faster than one at a time.
+
+        Return None unless that gives the same readings, so unless no two concern the same one.
+        """
+        mapping = self.task.source.mapping
+        if not (mapping and contents) or mapping.lane_count == ALL_LANES:
+            return None
+        try:
+            pages = [self.open_document(io.BytesIO(content), "")[0] for content in contents]
+            (result,) = self.parse_documents(pages, "a message")
+        except SourceError:
+            return None
+        is_plain = result.rejection_counts.keys() <= ORDINARY_CAUSES and not result.duplicate_count
+        is_plain &= not self.find_wait([result]) and len(result.list_periods()) < 2
+        return result if is_plain else None
 
     def parse_backlog(self, pages: Iterable[IO[bytes]], name: str) -> list[ParsedReadings]:
         """Parse any number of pages as one input. Each is needed only until the next."""

@@ -21,7 +21,12 @@ from splitcast.system.proxies import find_proxy_url
 MAX_REDIRECT_COUNT = 10
 MAX_MEMORY_BYTES = 1 << 18  # of a page; a larger one is buffered in TMPDIR
 MAX_RETRY_AFTER_S = 86_400
-PUBLIC_HEADERS = {"Accept-Encoding": "gzip", "User-Agent": "splitcast"}
+# Without Cache-Control, a caching proxy may answer for an hour with a document that has changed.
+PUBLIC_HEADERS = {
+    "Accept-Encoding": "gzip",
+    "Cache-Control": "max-age=0",
+    "User-Agent": "splitcast",
+}
 VALIDATOR_HEADERS = {"ETag": "If-None-Match", "Last-Modified": "If-Modified-Since"}
 BODY_PRESERVING_STATUSES = (307, 308)
 COMPLETE_STATUSES = (200, 203)  # a proxy may send the second
@@ -46,6 +51,7 @@ class Download(NamedTuple):
     content: IO[bytes]  # decompressed
     size: int
     response: httpx.Response
+    is_framed: bool  # otherwise a lost connection may have cut it after any line
 
     def get_validators(self) -> Validators | None:
         headers = self.response.headers
@@ -56,7 +62,7 @@ class Download(NamedTuple):
             for name, condition in VALIDATOR_HEADERS.items()
             if name in headers and headers[name].isascii() and (name == "ETag" or not is_recent)
         }
-        return Validators(self.response.url, conditions) if conditions else None
+        return Validators(self.response.url, conditions) if conditions and self.is_framed else None
 
     def find_next_link(self) -> str:
         return find_next_link(self.response.headers.get("Link", ""))
@@ -187,7 +193,7 @@ class HttpClient:
         is_framed = length or "Transfer-Encoding" in headers or document is not file
         if not (is_framed or last_content.endswith((b"\n", b"\r")) or _is_self_delimiting(file)):
             raise SourceError("source_truncated", f"{name} has no length, and ends within a line")
-        return Download(document, size, response)
+        return Download(document, size, response, bool(is_framed))
 
 
 def _is_page_range(response: httpx.Response) -> bool:

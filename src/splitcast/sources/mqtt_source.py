@@ -1,75 +1,43 @@
-"""Acknowledges each MQTT message once it is durable, as readings or as a held document."""
+"""Acknowledges each MQTT message once it is durable: as readings, or as a saved document."""
 
 import io
 import time
+from collections.abc import Iterator
 from contextlib import closing
-from typing import NamedTuple
+from dataclasses import dataclass
+from itertools import groupby
 
-import xxhash
-from msgspec import msgpack
 from paho.mqtt.client import MQTTMessage
 
 from splitcast.ingest.samples.report import ParsedReadings
 from splitcast.sources.documents import DocumentReader, Wait
 from splitcast.sources.held_documents import HeldDocuments
+from splitcast.sources.mqtt_records import Message, MessageQueue, Receipts
 from splitcast.sources.mqtt_subscription import Subscription
 from splitcast.sources.polls import Poll, Polls, SourceClock, SourceError
 from splitcast.sources.table_refresh import TableRefresher
 from splitcast.storage.readings.pulled import UNORDERED
 from splitcast.storage.readings.source_state import SavedSource
 
-IDLE_POLL_S, BATCH_GAP_S, MAX_BATCH_DURATION_S = 1.0, 0.005, 0.5
-MAX_BATCH_MESSAGE_COUNT = 1000
+IDLE_POLL_S, BATCH_DURATION_S = 1.0, 0.01
+MAX_BATCH_MESSAGE_COUNT, MAX_BATCH_BYTES = 1000, 250_000
+MIN_BURST_MESSAGE_COUNT = 10  # in a batch; a broker may send no more until they are acknowledged
+MAX_QUEUE_DELAY_S = 1.0  # after which queued messages are stored, although more keep arriving
 MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.5, 30.0
 REPORT_DURATION_S = 900  # of an unreadable message
-MIN_WINDOW_MESSAGE_COUNT, BEHIND_AFTER_S = 10, 30.0
-RECEIPTS_PREFIX, RECEIPTS_DOCUMENT_COUNT = "receipts/", 64
+BEHIND_AFTER_S = 30.0
 
 
-class _Receipt(NamedTuple):
-    """Identifies a message if the broker sends it again, because its acknowledgment was lost."""
+@dataclass
+class _Group:
+    """Consecutive messages that are stored as one, at the source time of the last."""
 
-    source_time: int
-    packet_id: int
-    digest: int
-
-
-class _Receipts:
-    """Those of the newest polls. Each poll replaces the oldest of their documents."""
-
-    def __init__(self, documents: dict[str, bytes]) -> None:
-        saved = sorted(
-            (msgpack.decode(content, type=list[_Receipt]), int(name.removeprefix(RECEIPTS_PREFIX)))
-            for name, content in documents.items()
-            if name.startswith(RECEIPTS_PREFIX)
-        )
-        self._receipts = {item.packet_id: item for items, _ in saved for item in items}
-        self._index = saved[-1][1] if saved else 0
-
-    def find_source_time(self, message: MQTTMessage) -> int | None:
-        receipt = self._receipts.get(message.mid) if message.dup else None
-        return (
-            receipt.source_time if receipt and receipt.digest == _compute_digest(message) else None
-        )
-
-    def save_receipts(self, poll: Poll, inputs: list["_Input"]) -> None:
-        receipts = [
-            _Receipt(item.source_time, item.message.mid, _compute_digest(item.message))
-            for item in inputs
-            if item.message.qos and item.is_new
-        ]
-        if receipts:
-            self._receipts |= {item.packet_id: item for item in receipts}
-            self._index = (self._index + 1) % RECEIPTS_DOCUMENT_COUNT
-            poll.documents[f"{RECEIPTS_PREFIX}{self._index}"] = msgpack.encode(receipts)
-
-
-class _Input(NamedTuple):
-    message: MQTTMessage
-    source_time: int
-    is_new: bool  # neither retained nor sent again
+    messages: list[Message]
     results: list[ParsedReadings]
-    wait: Wait | None
+    wait: Wait | None = None
+
+    def list_periods(self) -> set[int]:
+        return {period_s for result in self.results for period_s in result.list_periods()}
 
 
 class MqttPuller:
@@ -77,12 +45,13 @@ class MqttPuller:
         self._reader, self._is_dry_run = reader, is_dry_run
         self._table = TableRefresher(reader, is_dry_run)
         self._held = HeldDocuments(reader, saved.documents)
-        self._clock, self._receipts = (
-            SourceClock(saved.state.source_time),
-            _Receipts(saved.documents),
-        )
+        self._clock = SourceClock(saved.state.source_time)
+        self._receipts, self._queue = Receipts(saved.documents), MessageQueue(saved.documents)
         self._failure: tuple[float, SourceError] | None = None  # with the end of its report
-        self._previous_batch_size, self._caught_up_time = 0, time.monotonic()
+        self._window_size = 0  # of the largest batch
+        # The monotonic times at which the broker and the queue last had no backlog
+        self._broker_empty_time = self._queue_empty_time = time.monotonic()
+        self._queue_due_time = 0.0
 
     def iterate_polls(self) -> Polls:
         delay_s = MIN_RETRY_DELAY_S
@@ -97,7 +66,10 @@ class MqttPuller:
             except SourceError as error:
                 was_stable = time.monotonic() - start_time > MAX_RETRY_DELAY_S
                 delay_s = MIN_RETRY_DELAY_S if was_stable else min(2 * delay_s, MAX_RETRY_DELAY_S)
-                self._caught_up_time = time.monotonic() + delay_s
+                while self._queue:
+                    yield from map(self._complete_poll, self._iterate_queued_polls())
+                yield from map(self._complete_poll, self._held.iterate_retries())
+                self._broker_empty_time = self._queue_empty_time = time.monotonic() + delay_s
                 yield self._complete_poll(Poll(errors=[error], idle_s=delay_s))
                 time.sleep(delay_s)
 
@@ -105,82 +77,120 @@ class MqttPuller:
         self._table.refresh_table()
         yield from self._held.iterate_retries()
         subscription.check_connection()
-        if not (inputs := self._receive_batch(subscription)):
+        packets = self._receive_batch(subscription)
+        messages = list(map(self._convert_packet, packets))
+        is_burst = len(messages) >= MIN_BURST_MESSAGE_COUNT and not self._is_dry_run
+        if not messages:
             yield Poll(has_backlog=True)  # a dry run waits for the first message
-        for group in _group_inputs(inputs):
-            yield self._create_poll(group)
-            for item in group:
-                subscription.acknowledge_message(item.message)
+        elif (is_burst or self._queue) and self._queue.has_room(messages):
+            if not self._queue:
+                self._queue_due_time = time.monotonic() + MAX_QUEUE_DELAY_S
+            poll = Poll(source_time=self._clock.create_source_time())
+            self._queue.save_messages(poll, messages)
+            self._receipts.save_receipts(poll, messages)
+            yield poll
+            subscription.acknowledge_messages(packets)
+        else:
+            while self._queue:
+                yield from self._iterate_queued_polls()
+            for group in self._parse_messages(messages):
+                poll = self._create_poll(group)
+                if group.wait or any(result.accepted_count for result in group.results):
+                    self._receipts.save_receipts(poll, group.messages)
+                yield poll
+                subscription.acknowledge_messages(packets[: len(group.messages)])
+                del packets[: len(group.messages)]
+        if self._queue and (not is_burst or time.monotonic() > self._queue_due_time):
+            yield from self._iterate_queued_polls()
+        if not self._queue:
+            self._queue_empty_time = time.monotonic()
 
-    def _receive_batch(self, subscription: Subscription) -> list[_Input]:
-        """Parse the messages that arrive without a gap, so that they share one write."""
-        message = subscription.take_message(0 if self._held.has_due_entry() else IDLE_POLL_S)
-        inputs, deadline = [], time.monotonic() + MAX_BATCH_DURATION_S
-        while message:
-            inputs.append(self._parse_message(message))
-            if len(inputs) == MAX_BATCH_MESSAGE_COUNT or time.monotonic() > deadline:
-                return inputs
-            message = subscription.take_message(BATCH_GAP_S)
+    def _receive_batch(self, subscription: Subscription) -> list[MQTTMessage]:
+        """Return the messages that arrive together, so that they share one write."""
+        is_busy = self._queue or self._held.has_due_entry()
+        packet = subscription.take_message(BATCH_DURATION_S if is_busy else IDLE_POLL_S)
+        packets, size, deadline = [], 0, time.monotonic() + BATCH_DURATION_S
+        while packet:
+            packets.append(packet)
+            size += len(packet.payload)
+            if len(packets) == MAX_BATCH_MESSAGE_COUNT or size > MAX_BATCH_BYTES:
+                return packets
+            packet = subscription.take_message(max(deadline - time.monotonic(), 0))
         # A broker with a backlog fills its window of unacknowledged messages in every batch.
-        if len(inputs) < MIN_WINDOW_MESSAGE_COUNT or len(inputs) != self._previous_batch_size:
-            self._caught_up_time = time.monotonic()
-        self._previous_batch_size = len(inputs)
-        return inputs
+        if len(packets) < max(self._window_size, MIN_BURST_MESSAGE_COUNT):
+            self._broker_empty_time = time.monotonic()
+        self._window_size = max(self._window_size, len(packets))
+        return packets
 
-    def _parse_message(self, message: MQTTMessage) -> _Input:
+    def _convert_packet(self, packet: MQTTMessage) -> Message:
+        message = Message(UNORDERED, False, packet.mid, packet.topic, bytes(packet.payload))
+        if packet.retain:  # a broker sends it at each connection, however old it is
+            return message
+        if packet.dup and (source_time := self._receipts.find_source_time(message)):
+            return message._replace(source_time=source_time)
+        return message._replace(source_time=self._clock.create_source_time(), is_new=True)
+
+    def _iterate_queued_polls(self) -> Polls:
+        messages, names = self._queue.take_messages()
+        groups = self._parse_messages(messages)
+        for group in groups:
+            poll = self._create_poll(group)
+            poll.deleted_names += names if group is groups[-1] else []
+            yield poll
+        self._queue_due_time = time.monotonic() + MAX_QUEUE_DELAY_S
+
+    def _parse_messages(self, messages: list[Message]) -> list[_Group]:
+        groups: list[_Group] = []
+        for (is_new, is_retained), items in groupby(
+            messages, lambda message: (message.is_new, message.source_time == UNORDERED)
+        ):
+            run, periods = list(items), None  # of the last group, if it can be extended
+            for group in self._parse_run(run, is_new or is_retained):
+                own_periods = group.list_periods()
+                is_mergeable = (is_new or is_retained) and not group.wait
+                # The order between values of different periods is that of their writes.
+                if is_mergeable and periods is not None and len(periods | own_periods) < 2:
+                    groups[-1].messages += group.messages
+                    groups[-1].results += group.results
+                    periods |= own_periods
+                else:
+                    groups.append(group)
+                    periods = own_periods if is_mergeable else None
+        return groups
+
+    def _parse_run(self, messages: list[Message], is_mergeable: bool) -> Iterator[_Group]:
         """Each message is one input. An empty one only clears a retained message."""
-        reader, name, results = self._reader, f"a message on {message.topic!r:.100}", []
-        # A broker sends its retained messages at each connection, however old they are.
-        former_time = UNORDERED if message.retain else self._receipts.find_source_time(message)
-        source_time = former_time or self._clock.create_source_time()
-        try:
-            if message.payload:
-                document, _ = reader.open_document(io.BytesIO(message.payload), name)
-                results = reader.parse_documents([document], name)
-        except SourceError as error:
-            self._failure = time.monotonic() + REPORT_DURATION_S, error
-        return _Input(message, source_time, not former_time, results, reader.find_wait(results))
+        reader = self._reader
+        if is_mergeable and len(messages) >= MIN_BURST_MESSAGE_COUNT:
+            payloads = [message.payload for message in messages if message.payload]
+            if result := reader.parse_independent_documents(payloads):
+                yield _Group(messages, [result])
+                return
+        for message in messages:
+            name, results = f"a message on {message.topic!r:.100}", []
+            try:
+                if message.payload:
+                    document, _ = reader.open_document(io.BytesIO(message.payload), name)
+                    results = reader.parse_documents([document], name)
+            except SourceError as error:
+                self._failure = time.monotonic() + REPORT_DURATION_S, error
+            yield _Group([message], results, reader.find_wait(results))
 
-    def _create_poll(self, inputs: list[_Input]) -> Poll:
-        last = inputs[-1]
-        results = [result for item in inputs for result in item.results]
-        poll = Poll(results, last.source_time, is_acknowledged=True)
-        poll.has_backlog = not (results or self._failure)
-        if last.wait:
-            self._held.hold_document(poll, last.wait, bytes(last.message.payload))
+    def _create_poll(self, group: _Group) -> Poll:
+        last = group.messages[-1]
+        poll = Poll(group.results, last.source_time, is_acknowledged=True)
+        poll.has_backlog = not (group.results or self._failure)
+        if group.wait:
+            self._held.hold_document(poll, group.wait, last.payload)
         # A held document must not replace a value that a later message has repeated.
-        poll.records_repetitions = bool(len(self._held))
-        if last.wait or any(result.accepted_count for result in results):
-            self._receipts.save_receipts(poll, inputs)
+        poll.records_repetitions = bool(self._held)
         return poll
 
     def _complete_poll(self, poll: Poll) -> Poll:
         if self._failure and self._failure[0] > time.monotonic():
             poll.errors.append(self._failure[1])
         poll.errors += [*self._table.errors, *self._held.list_errors()]
-        if time.monotonic() - self._caught_up_time > BEHIND_AFTER_S:
-            message = "messages queue at the broker, which drops those beyond its limit"
+        if time.monotonic() - min(self._broker_empty_time, self._queue_empty_time) > BEHIND_AFTER_S:
+            message = "messages arrive faster than they are stored, so the broker may drop some"
             poll.errors.append(SourceError("source_behind", message))
         return poll
-
-
-def _group_inputs(inputs: list[_Input]) -> list[list[_Input]]:
-    """Return the consecutive messages that can be stored as one, at the last one's source time."""
-    groups: list[list[_Input]] = []
-    previous_key = None
-    for item in inputs:
-        periods = {period_s for result in item.results for period_s in result.list_periods()}
-        # The order between values of different periods is that of their writes.
-        is_mergeable = (item.is_new or item.message.retain) and not item.wait and len(periods) < 2
-        key = (item.is_new, periods or (previous_key and previous_key[1])) if is_mergeable else None
-        if key is None or key != previous_key:
-            groups.append([])
-        groups[-1].append(item)
-        previous_key = key
-    return groups
-
-
-def _compute_digest(message: MQTTMessage) -> int:
-    return xxhash.xxh3_64_intdigest(
-        message.payload, xxhash.xxh3_64_intdigest(message.topic.encode())
-    )

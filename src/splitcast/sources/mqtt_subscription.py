@@ -1,8 +1,10 @@
 """One connection to an MQTT broker. A thread runs it, so that slow parsing misses no keepalive."""
 
 import secrets
+import socket
 import threading
 from collections import deque
+from typing import Any
 from urllib.parse import urlsplit
 
 import xxhash
@@ -50,6 +52,7 @@ class Subscription:
         client.on_message = lambda _, __, message: self._add_message(message)
         client.on_connect = lambda _, __, ___, code, ____: self._add_reason_codes([code])
         client.on_subscribe = lambda _, __, ___, codes, ____: self._add_reason_codes(codes)
+        client.on_socket_open = lambda _, __, connection: _disable_nagle(connection)
         client.on_disconnect = lambda *_: self._mark_closed()
 
     def subscribe_topic(self) -> None:
@@ -97,9 +100,10 @@ class Subscription:
             self._condition.notify_all()
             return message
 
-    def acknowledge_message(self, message: mqtt.MQTTMessage) -> None:
+    def acknowledge_messages(self, messages: list[mqtt.MQTTMessage]) -> None:
         """Call it in the order of arrival."""
-        self._client.ack(message.mid, message.qos)
+        for message in messages:
+            self._client.ack(message.mid, message.qos)
 
     def close(self) -> None:
         self._mark_closed()
@@ -125,3 +129,8 @@ class Subscription:
         with self._condition:
             self._is_closed = True
             self._condition.notify_all()
+
+
+def _disable_nagle(connection: Any) -> None:
+    """The broker waits for each acknowledgment, which Nagle's algorithm would delay by 40 ms."""
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

@@ -14,7 +14,7 @@ See journal/pulled-sources.md.
 """
 
 from collections.abc import Iterable, Iterator, Mapping
-from itertools import pairwise
+from itertools import pairwise, starmap
 from typing import NamedTuple
 
 import numpy as np
@@ -29,12 +29,13 @@ from splitcast.storage.readings.chunks import (
     select_times,
     split_block,
 )
-from splitcast.storage.readings.layers import WHOLE_INTERVALS
+from splitcast.storage.readings.layers import WHOLE_INTERVALS, rename_layers, select_valid_cells
 from splitcast.storage.readings.operations import (
     RestorePulledValues,
     SourceUpdate,
     StorePulledReadings,
 )
+from splitcast.storage.readings.parts import mark_intervals
 from splitcast.storage.readings.records import PulledKey, PulledValues, Records
 from splitcast.storage.readings.source_state import SourceState, read_source_state
 from splitcast.storage.readings.stamps import (
@@ -86,6 +87,7 @@ def record_pulled_values(records: Records, operation: StorePulledReadings) -> St
     pull = Pull(source, source_time, operation.aliases, None, operation.records_repetitions)
     state = read_source_state(records, source) if operation.update else SourceState()
     contents, changed = [ReadingParts(WHOLE_INTERVALS, operation.block), *operation.parts], []
+    revisions = []
     for item in _find_differences(records, pull, state, contents):
         _write_difference(records, item)
         chunk = item.changed
@@ -93,12 +95,17 @@ def record_pulled_values(records: Records, operation: StorePulledReadings) -> St
             chunk = _remove_superseded_cells(records, pull, item.key, chunk)
         if chunk:
             changed.append(ReadingParts(item.key.period_s, chunk.get_block()))
-    blocks = [item.block for item in changed if item.period_s == WHOLE_INTERVALS]
-    return replace(
-        operation,
-        block=merge_blocks(blocks) if blocks else EMPTY_BLOCK,
-        parts=tuple(item for item in changed if item.period_s != WHOLE_INTERVALS),
-    )
+        if chunk and item.recorded and item.key.period_s and operation.update:
+            revisions.append(item._replace(changed=chunk))
+    for item in revisions:
+        if chunk := _select_invalidated_parts(records, pull, item):
+            changed.append(ReadingParts(item.key.period_s, chunk.get_block()))
+    blocks = {
+        period_s: merge_blocks([item.block for item in changed if item.period_s == period_s])
+        for period_s in sorted({item.period_s for item in changed})
+    }
+    block = blocks.pop(WHOLE_INTERVALS, EMPTY_BLOCK)
+    return replace(operation, block=block, parts=tuple(starmap(ReadingParts, blocks.items())))
 
 
 def select_newer_values(
@@ -192,6 +199,33 @@ def _remove_superseded_cells(
             {x: newest.get_stamps(x) <= pull.source_time for x in cells.values}
         )
     return encode_chunk(cells.remove_empty_columns())
+
+
+def _select_invalidated_parts(records: Records, pull: Pull, item: _Difference) -> Chunk | None:
+    """Return the other parts of the intervals that `item` revises, if they no longer count.
+
+    A correction or a deletion of a reading invalidates its parts, so one part would give no sum.
+    """
+    (index, period_s, _, source), interval_s = item.key, records.interval_s
+    changed = decode_chunk(item.changed)
+    old = decode_chunk(item.recorded).align_cells(changed)
+    revised = changed.select_cells({x: old.get_stamps(x) != NO_STAMP for x in changed.values})
+    if not (chunk := encode_chunk(revised.remove_empty_columns())):
+        return None
+    keys = [key for key in records.list_pulled_keys(index, period_s) if key.source == source]
+    segments = (_read_segment(records, key, pull.aliases) for key in keys)
+    intervals = mark_intervals(revised := decode_chunk(chunk), interval_s)
+    times = (intervals.timestamps[:, None] + np.arange(0, interval_s, period_s)).ravel()
+    axes = ReadingBlock(times, intervals.detector_ids, {})
+    parts = [encode_chunk(decode_chunk(each).align_cells(axes)) for each in segments]
+    sent = decode_chunk(merge_newest(list(filter(None, parts)))).align_cells(axes)
+    layers = rename_layers(records.read_layers(index, records.read_chunk(index)), pull.aliases)
+    valid, masks = select_valid_cells(layers, period_s, interval_s).align_cells(axes), {}
+    for quantity, stamps in revised.align_cells(axes).stamps.items():
+        is_revised = (stamps != NO_STAMP).reshape(len(intervals.timestamps), -1, stamps.shape[1])
+        is_revised = is_revised.any(axis=1).repeat(interval_s // period_s, axis=0)
+        masks[quantity] = is_revised & np.isnan(valid.get_values(quantity))
+    return encode_chunk(sent.select_cells(masks).remove_empty_columns())
 
 
 def _read_segment(records: Records, key: PulledKey, aliases: Mapping[str, str]) -> Chunk | None:

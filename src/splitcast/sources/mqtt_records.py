@@ -1,0 +1,101 @@
+"""What an MQTT source saves in the reading store about the messages that it has acknowledged."""
+
+from collections import deque
+from typing import NamedTuple
+
+import xxhash
+from msgspec import msgpack
+
+from splitcast.sources.polls import Poll
+
+RECEIPTS_PREFIX, RECEIPTS_DOCUMENT_COUNT = "receipts/", 64
+QUEUE_PREFIX, MAX_QUEUE_BYTES = "queued/", 32_000_000
+MAX_SLICE_MESSAGE_COUNT, MAX_SLICE_BYTES = 2000, 1_000_000
+
+
+class Message(NamedTuple):
+    source_time: int
+    is_new: bool  # neither retained nor sent again
+    packet_id: int  # 0 with QoS 0
+    topic: str
+    payload: bytes
+
+    def compute_digest(self) -> int:
+        return xxhash.xxh3_64_intdigest(self.payload, xxhash.xxh3_64_intdigest(self.topic.encode()))
+
+
+class _Receipt(NamedTuple):
+    source_time: int
+    packet_id: int
+    digest: int
+
+
+class Receipts:
+    """Identifies the newest messages if the broker sends them again, for a lost acknowledgment.
+
+    Each poll replaces the oldest of their documents.
+    """
+
+    def __init__(self, documents: dict[str, bytes]) -> None:
+        saved = sorted(
+            (msgpack.decode(content, type=list[_Receipt]), int(name.removeprefix(RECEIPTS_PREFIX)))
+            for name, content in documents.items()
+            if name.startswith(RECEIPTS_PREFIX)
+        )
+        self._receipts = {item.packet_id: item for items, _ in saved for item in items}
+        self._index = saved[-1][1] if saved else 0
+
+    def find_source_time(self, message: Message) -> int | None:
+        receipt = self._receipts.get(message.packet_id)
+        is_same = receipt and receipt.digest == message.compute_digest()
+        return receipt.source_time if receipt and is_same else None
+
+    def save_receipts(self, poll: Poll, messages: list[Message]) -> None:
+        receipts = [
+            _Receipt(message.source_time, message.packet_id, message.compute_digest())
+            for message in messages
+            if message.packet_id and message.is_new
+        ]
+        if receipts:
+            self._receipts |= {item.packet_id: item for item in receipts}
+            self._index = (self._index + 1) % RECEIPTS_DOCUMENT_COUNT
+            poll.documents[f"{RECEIPTS_PREFIX}{self._index}"] = msgpack.encode(receipts)
+
+
+class MessageQueue:
+    """Messages that are saved unparsed, so that many of them can share one write of readings.
+
+    A broker sends only a few messages until they are acknowledged, and that write may be slow.
+    """
+
+    def __init__(self, documents: dict[str, bytes]) -> None:
+        names = sorted(name for name in documents if name.startswith(QUEUE_PREFIX))
+        self._documents = deque((name, documents[name]) for name in names)
+        self._byte_count = sum(len(content) for _, content in self._documents)
+
+    def __len__(self) -> int:
+        return len(self._documents)
+
+    def has_room(self, messages: list[Message]) -> bool:
+        size = sum(len(message.payload) for message in messages)
+        return size <= MAX_SLICE_BYTES and self._byte_count + size <= MAX_QUEUE_BYTES
+
+    def save_messages(self, poll: Poll, messages: list[Message]) -> None:
+        """The source time of `poll` must be new."""
+        name, content = f"{QUEUE_PREFIX}{poll.source_time:020}", msgpack.encode(messages)
+        poll.documents[name] = content
+        self._documents.append((name, content))
+        self._byte_count += len(content)
+
+    def take_messages(self) -> tuple[list[Message], list[str]]:
+        """Return the oldest ones, and the documents to delete once they are stored."""
+        messages, names, size = list[Message](), [], 0
+        while (
+            self._documents and len(messages) < MAX_SLICE_MESSAGE_COUNT and size < MAX_SLICE_BYTES
+        ):
+            name, content = self._documents.popleft()
+            messages += msgpack.decode(content, type=list[Message])
+            names.append(name)
+            size += len(content)
+        self._byte_count -= size
+        return messages, names
