@@ -41,10 +41,13 @@ def test_deferred_readings_move_their_own_forecasts_toward_the_exact_ones(region
     assert not calls and new_encoding.is_complete and new_encoding.latest_reading == NOON
     assert_array_equal(np.flatnonzero((after.values != before.values).any(axis=1)), sorted(columns))
     assert_array_equal(new_encoding.embeddings, encoding.embeddings)
-    assert after.members == before.members and after.detector_flags == before.detector_flags
+    provisional_ids = [history.detector_ids[column] for column in sorted(columns)]
+    assert after.detector_flags == before.detector_flags | {"provisional": provisional_ids}
+    assert after.members == before.members
 
     assert all(block.screen_deferred_readings() for block in history.blocks)
     exact = predict_hub(model, history, encoding.origin)[1]
+    assert "provisional" not in exact.detector_flags
     restored = restore_model(region.manifest, history, model.get_state())
     assert_array_equal(exact.values, predict_hub(restored, history, encoding.origin)[1].values)
     errors = [np.abs(item.values - exact.values)[columns, 0].mean() for item in (before, after)]

@@ -3,6 +3,7 @@ from contextlib import closing
 from datetime import UTC, datetime
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -181,6 +182,18 @@ def test_blocks_that_are_not_loaded_are_reported_and_keep_the_file(tmp_path):
     monitor.extend_status(SimpleNamespace(add_problems=problems.extend))
     assert (problems[0].code, problems[0].message[:11]) == ("history_loading", "3 detectors")
     assert (tmp_path / SCREENING_FILE).read_bytes() == content
+
+
+def test_failed_save_is_not_repeated_at_once_and_removes_abandoned_copies(tmp_path):
+    history = SiteHistory(PARAMETERS, "abcd")
+    add_flows(history, NOON, generate_flows()[: 2 * 288])
+    (abandoned_path := tmp_path / f".{SCREENING_FILE}.abc").write_bytes(b"partial")
+    with closing(ReadingStore(tmp_path, PARAMETERS.interval_s)) as store:
+        screening_file = ScreeningFile(tmp_path, store)
+        screening_file.save_snapshots = Mock(side_effect=OSError("No space left on device"))
+        for _ in range(3):
+            screening_file.save_if_changed(history)
+    assert screening_file.save_snapshots.call_count == 1 and not abandoned_path.exists()
 
 
 def test_damaged_file_of_a_former_version_is_ignored(tmp_path):

@@ -25,7 +25,7 @@ from splitcast.history.baselines import predict_persistence, predict_profile
 from splitcast.history.history import History
 from splitcast.history.site_history import SiteHistory
 from splitcast.schema.arrays import Floats
-from splitcast.schema.forecast import Forecast
+from splitcast.schema.forecast import PROVISIONAL_FLAG, Forecast
 from splitcast.schema.problems import Problem
 from splitcast.schema.quantities import HORIZONS_MIN
 from splitcast.schema.time_grid import DAY_S, HOUR_S
@@ -86,7 +86,9 @@ class ForecastRecorder:
         get_fallback: Callable[[], Forecast],
     ) -> None:
         """Queue `forecast`, unless its origin and readings are unchanged. Does no I/O."""
-        key = (forecast.origin, forecast.latest_reading, history.version)
+        # The last blocks get their exact forecasts after the history's last change.
+        provisional_count = len(forecast.detector_flags.get(PROVISIONAL_FLAG, ()))
+        key = (forecast.origin, forecast.latest_reading, history.version, provisional_count)
         if key == self._recorded_key or forecast.origin <= 0:  # 0: a replay has no data time yet
             return
         if forecast.detector_ids != history.detector_ids:  # the manifest has just changed

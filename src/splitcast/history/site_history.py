@@ -153,6 +153,13 @@ class SiteHistory:
     def find_readings(self, rows: Integers | range, columns: int | Integers) -> Booleans:
         if len(self.blocks) == 1:
             return self.blocks[0].find_readings(rows, self._inner_columns[columns])
+        if np.ndim(rows) == 1 and np.shape(columns)[1:] == (1,):  # only the columns are grouped
+            columns = np.asarray(columns)
+            is_present = np.zeros((len(columns), len(rows)), np.bool_)
+            for block, indexes in self._group_by_block(columns[:, 0]):
+                inner_columns = self._inner_columns[columns[indexes]]
+                is_present[indexes] = block.find_readings(np.asarray(rows), inner_columns)
+            return is_present
         all_rows, all_columns = np.broadcast_arrays(np.asarray(rows, np.int64), columns)
         is_present = np.zeros(all_rows.shape, np.bool_)
         all_rows, all_columns = all_rows.ravel(), all_columns.ravel()

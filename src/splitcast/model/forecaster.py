@@ -24,6 +24,7 @@ from splitcast.model.quantity_forecaster import MAX_ROUNDED_COUNT, QuantityForec
 from splitcast.model.shared_shift import is_shift_shared
 from splitcast.model.split_network import SplitNetwork, arrange_slots
 from splitcast.schema.arrays import Booleans, Floats
+from splitcast.schema.forecast import PROVISIONAL_FLAG
 from splitcast.schema.quantities import Quantity
 
 __all__ = ["Forecaster", "LiveEncoding", "Prediction", "ServingWeights"]
@@ -279,4 +280,7 @@ def _apply_corrections(prediction: Prediction, live: LiveInputs) -> Prediction:
     speed = values if target == "speed" else prediction.speed
     if target != "speed" and speed is not None:
         speed = np.maximum(speed + corrections[1], 0)
-    return replace(prediction, values=values, speed=speed)
+    flags = prediction.detector_flags
+    if live.provisional_ids:
+        flags = flags | {PROVISIONAL_FLAG: live.provisional_ids}
+    return replace(prediction, values=values, speed=speed, detector_flags=flags)

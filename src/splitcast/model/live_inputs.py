@@ -11,6 +11,7 @@ its earlier inputs, like one that has not had its turn.
 
 from dataclasses import dataclass
 from functools import cached_property, partial
+from itertools import compress
 from operator import is_not
 
 import numpy as np
@@ -51,6 +52,12 @@ class LiveInputs:
             for item, columns in zip(self.corrections, layout.block_columns, strict=True)
         ]
         return list(np.concatenate(filled, 1).take(layout.joined_indexes, axis=1))
+
+    @cached_property
+    def provisional_ids(self) -> list[str]:
+        """The detectors that have a correction"""
+        is_corrected = np.any(self.joined_corrections, axis=(0, 2))
+        return list(compress(self.history.detector_ids, is_corrected.tolist()))
 
     @cached_property
     def typical(self) -> Floats:

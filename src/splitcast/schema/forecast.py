@@ -10,6 +10,7 @@ from splitcast.schema.forecast_schema import Mode
 from splitcast.schema.quantities import DECIMAL_COUNTS, Quantity
 
 PROBABILITY_DECIMAL_COUNT = 3
+PROVISIONAL_FLAG = "provisional"  # the forecast is an estimate from readings that await screening
 
 
 @dataclass(frozen=True, eq=False, slots=True)

@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8
-PR_SET_THP_DISABLE = 41
+PR_SET_DUMPABLE, PR_SET_THP_DISABLE = 4, 41
 KEPT_HEAP_SIZE = 1 << 20
 # A thread that waits for the GIL wakes up at the switch interval, and then asks for it. A short one
 # serves it sooner beside a long job, but makes work while the holder itself waits for a CPU.
@@ -33,6 +33,9 @@ def configure_process(heap_block_bytes: int = 2 << 20) -> None:
     # NumPy requests huge pages for the history, which gains nothing from them. A virtual machine
     # may return its free ones to the host, and the first access to one then takes about 20 ms.
     _LIBC.prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0)
+    # A site's processes open each other's /proc/PID/fd, which a file capability would forbid. A
+    # process that lacks the capability still gets no access.
+    _LIBC.prctl(PR_SET_DUMPABLE, 1, 0, 0, 0)
     sys.setswitchinterval(SHORT_SWITCH_INTERVAL_S)
 
 

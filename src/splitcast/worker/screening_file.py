@@ -11,6 +11,7 @@ state/annotations.toml has the annotations in force, for a start with an invalid
 import logging
 import os
 import struct
+import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -50,6 +51,7 @@ ENTRY_HEADER = struct.Struct(
 BLOCK_PERIOD_S = 600  # between two saves within a day, for each block but the first
 # After midnight UTC, so that late readings are in, and colocated sites do not write together.
 MIN_DELAY_S, DELAY_RANGE_S = 900, 2400
+RETRY_DELAY_S = 900.0  # each attempt may fill the disk
 
 logger = logging.getLogger(__name__)
 
@@ -62,6 +64,7 @@ class ScreeningFile:
         self._restored_path = state_directory / RESTORED_SCREENING_FILE
         self._delay_s = MIN_DELAY_S + DELAY_RANGE_S * compute_phase(str(state_directory))
         self._saved_timestamp: int | None = None  # the latest reading at the last save
+        self._retry_time = 0.0  # monotonic
 
     def has_restored_file(self) -> bool:
         return self._restored_path.exists()
@@ -70,6 +73,12 @@ class ScreeningFile:
         """Replace the file by that of a restored backup."""
         with suppress(OSError):
             self._restored_path.replace(self._path)
+
+    def delete_abandoned_copies(self) -> None:
+        """Delete the temporary files of writers that were killed. No other may be running."""
+        with suppress(OSError):
+            for path in self._path.parent.glob(f".{SCREENING_FILE}.*"):
+                path.unlink()
 
     def restore_annotations(self, history: SiteHistory) -> None:
         with suppress(InputError):
@@ -125,12 +134,14 @@ class ScreeningFile:
             is_new_day = (latest - self._delay_s) // DAY_S != (saved - self._delay_s) // DAY_S
             is_due &= latest % DAY_S >= self._delay_s
             is_due &= is_new_day or abs(latest - saved) >= (len(blocks) - 1) * BLOCK_PERIOD_S
-        if is_due:
+        if is_due and time.monotonic() >= self._retry_time:
             try:
                 if not save_elsewhere(self._path.parent, history):
+                    self.delete_abandoned_copies()
                     self.save_snapshots(blocks)
                 self._saved_timestamp = latest
             except OSError as error:
+                self._retry_time = time.monotonic() + RETRY_DELAY_S
                 logger.warning("screening snapshot not saved", extra={"cause": str(error)})
 
     def save_snapshots(self, blocks: Iterable[History]) -> None:

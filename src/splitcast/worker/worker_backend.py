@@ -22,6 +22,7 @@ from splitcast.settings.annotations import ANNOTATIONS_FILE
 from splitcast.settings.site_configuration import SiteConfiguration
 from splitcast.storage.readings.operations import Operation, OperationResult, StoreReadings
 from splitcast.storage.readings.store import ReadingStore
+from splitcast.system.foreground import yield_to_foreground
 from splitcast.system.tuning import SwitchInterval
 from splitcast.worker.command_writer import CommandWriter, LocalCommandWriter
 from splitcast.worker.endpoints.routes import answer_worker_request
@@ -67,6 +68,7 @@ class WorkerBackend:
         period_guard = PeriodGuard(self.get_history, self.read_blocks, update_annotations)
         self.switch_interval = SwitchInterval()
         screening_file = ScreeningFile(configuration.state_directory, readings)
+        screening_file.delete_abandoned_copies()
         self.screening = ScreeningMonitor(configuration.directory, screening_file, runtime.loader)
         self._recent_thread = futures.ThreadPoolExecutor(1, "recent")
         self._posting_thread_ids: set[int] = set()  # which may still be parsing
@@ -100,6 +102,8 @@ class WorkerBackend:
         _JOB_ID.set(request.job_id)
         is_short = request.body and len(request.body) <= MAX_SHORT_POST_BYTES
         if request.method == b"POST":
+            if self._runtime.engine.serving_publisher.snapshot is None:
+                yield_to_foreground()  # a backlog of posts would delay the first forecast
             self._posting_thread_ids.add(threading.get_ident())
         try:
             with nullcontext() if is_short else self.switch_interval.shorten_for_job():

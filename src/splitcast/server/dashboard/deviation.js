@@ -1,6 +1,7 @@
 // How far each detector's forecast is from its typical value, and whether it is closed or congested.
 
 import { parseTime } from "./format.js";
+import { isLastingFlag } from "./terms.js";
 
 const UNUSUAL_RATIO = 0.2;
 const NOTABLE_CONGESTION = 0.2;
@@ -49,7 +50,7 @@ export function computeDeviations(forecast, horizonIndex, allAnnotations = []) {
   const annotations = groupAnnotations(allAnnotations, origin);
   const flags = new Map(ids.map((id) => [id, []]));
   for (const [flag, flaggedIds] of Object.entries(forecast.detector_flags ?? {}))
-    for (const id of flaggedIds) flags.get(id).push(flag);
+    if (isLastingFlag(flag)) for (const id of flaggedIds) flags.get(id).push(flag);
   return new Map(
     ids.map((id) => {
       const fields = ["forecasts", "typical", "speed", "congestion"];

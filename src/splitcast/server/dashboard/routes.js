@@ -2,7 +2,7 @@
 
 import { createElement, createRow, getElement, updateChildren } from "./dom.js";
 import { formatNumber } from "./format.js";
-import { describeFlag } from "./terms.js";
+import { describeFlag, isLastingFlag } from "./terms.js";
 
 const formatMinutes = (seconds) => formatNumber(seconds === null ? NaN : seconds / 60, 1);
 
@@ -18,7 +18,9 @@ function describeHorizon(route, index) {
 function describeRoute({ route_id: routeId, missing_detectors: missing, detector_flags: flags }) {
   const notes = [
     ["No speed", missing],
-    ...Object.entries(flags).map(([flag, ids]) => [describeFlag(flag)[0], ids]),
+    ...Object.entries(flags)
+      .filter(([flag]) => isLastingFlag(flag))
+      .map(([flag, ids]) => [describeFlag(flag)[0], ids]),
   ]
     .filter(([, ids]) => ids.length)
     .flatMap(([text, ids], index) => {

@@ -156,6 +156,9 @@ const describeCode = (terms, code) => terms[code] ?? [code.replaceAll("_", " "),
 
 export const describeFlag = (flag) => describeCode(FLAGS, flag);
 
+// A large site's detectors are provisional for a few seconds after each of their readings.
+export const isLastingFlag = (flag) => flag !== "provisional";
+
 export const isWithoutReadings = (flag) =>
   ["stale", "no_readings", "stuck", "implausible"].includes(flag);
 

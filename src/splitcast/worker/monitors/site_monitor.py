@@ -13,6 +13,7 @@ from splitcast.engine.recovery import LostSpan
 from splitcast.errors import StorageError
 from splitcast.ingest.samples.timestamps import format_timestamp
 from splitcast.model.pool_ledger import get_last_withheld_origin
+from splitcast.schema.forecast import PROVISIONAL_FLAG
 from splitcast.schema.problems import Problem
 from splitcast.schema.status import SiteStatus
 from splitcast.settings.subscription import get_subscription
@@ -97,7 +98,7 @@ class SiteMonitor:
         forecast = self._runtime.get_forecast()
         flags = forecast.detector_flags if forecast else {}
         status.commit_time_s = round(self._checkpoints.get_commit_time_s(), 3)
-        status.flagged_detectors = {flag: len(detector_ids) for flag, detector_ids in flags.items()}
+        status.flagged_detectors = {x: len(y) for x, y in flags.items() if x != PROVISIONAL_FLAG}
         loader = self._runtime.loader
         if all(block.is_loaded for block in loader.history.blocks):  # or latest_reading is unknown
             status.add_problems(self.feed.list_problems(status, loader.future_timestamp))
