@@ -155,7 +155,7 @@ class SiteHistory:
             return self.blocks[0].find_readings(rows, self._inner_columns[columns])
         if np.ndim(rows) == 1 and np.shape(columns)[1:] == (1,):  # only the columns are grouped
             columns = np.asarray(columns)
-            is_present = np.zeros((len(columns), len(rows)), np.bool_)
+            is_present: Booleans = np.zeros((len(columns), len(rows)), np.bool_)
             for block, indexes in self._group_by_block(columns[:, 0]):
                 inner_columns = self._inner_columns[columns[indexes]]
                 is_present[indexes] = block.find_readings(np.asarray(rows), inner_columns)

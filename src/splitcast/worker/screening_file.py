@@ -9,6 +9,7 @@ state/annotations.toml has the annotations in force, for a start with an invalid
 """
 
 import logging
+import math
 import os
 import struct
 import time
@@ -64,7 +65,7 @@ class ScreeningFile:
         self._restored_path = state_directory / RESTORED_SCREENING_FILE
         self._delay_s = MIN_DELAY_S + DELAY_RANGE_S * compute_phase(str(state_directory))
         self._saved_timestamp: int | None = None  # the latest reading at the last save
-        self._retry_time = 0.0  # monotonic
+        self._retry_time = -math.inf  # monotonic
 
     def has_restored_file(self) -> bool:
         return self._restored_path.exists()
