@@ -6,10 +6,10 @@ import socket
 import socketserver
 import threading
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 
 import pytest
-from msgspec.structs import replace
 
 from splitcast.admin.document_editing import edit_site
 from splitcast.cluster.inventory import describe_site
@@ -17,7 +17,7 @@ from splitcast.region.downloads import get_site_file_name
 from splitcast.region.manifest_file import read_manifest
 from splitcast.region.membership import read_card
 from splitcast.settings.site_configuration import read_settings
-from splitcast.settings.subscription import read_subscription, write_subscription
+from splitcast.settings.subscription import read_subscription, update_subscription
 from tests.support.cluster import (
     create_two_site_region,
     get_json,
@@ -125,18 +125,17 @@ def enroll_site(stack, site_id, neighbor_id, options="", environment=None):
 
 
 def rotate_key(site_id, neighbor_id):
-    """Skip the delay once the neighbor has the new key, and wait until it has dropped the old."""
+    """Skip both delays once the neighbor has the new key, and wait until it has dropped the old."""
 
     def count_approvals():
         return len(read_settings(Path(neighbor_id)).approved_fingerprints[site_id])
 
-    def skip_delay(files):
-        write_subscription(files, replace(read_subscription(files), key_switch_time=1.0))
-
     old_fingerprint = get_fingerprint(site_id)
     invoke(f"site rotate-certificate {site_id}")
     wait_until(lambda: count_approvals() == 2)
-    edit_site(Path(site_id), skip_delay)
+    edit_site(Path(site_id), partial(update_subscription, key_switch_time=1.0))
+    wait_until(lambda: read_subscription(Path(site_id)).card_hold_time)
+    edit_site(Path(site_id), partial(update_subscription, card_hold_time=0.0))
     wait_until(lambda: count_approvals() == 1)
     assert get_fingerprint(site_id) != old_fingerprint
 

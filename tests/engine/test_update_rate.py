@@ -18,12 +18,12 @@ from tests.support.engine import FIRST, INCARNATION, START_WALL, EngineDriver
 from tests.support.frames import GRADIENT, TRAINING, create_message
 
 
-def run_set(use_count, rates=None):
+def run_set(use_count, rates=None, answered_cycles=range(LIVE_CYCLE_COUNT)):
     """Play a neighbor that answers every embedding. Return what happened in one whole set."""
     driver = EngineDriver(model=ModelConfig(uses_per_batch=use_count)).start_serving()
     terms = driver.get_terms(FIRST)
     terms = replace(terms, rates=rates) if rates else terms
-    first_step = driver.step - driver.step % SET_LENGTH + 2 * SET_LENGTH
+    first_step = driver.step - driver.step % SET_LENGTH + 3 * SET_LENGTH
     answers, events = defaultdict(list), defaultdict(list)
     while (step := driver.step + 1) < first_step + SET_LENGTH:
         embedding = create_message(TRAINING, step - 2, START_WALL)
@@ -36,7 +36,8 @@ def run_set(use_count, rates=None):
             if item.kind is TRAINING:
                 batch_step = item.step + item.lead
                 gradient = create_message(GRADIENT, batch_step, 0, INCARNATION, lead=item.lead)
-                answers[batch_step].append(gradient)
+                if batch_step % SET_LENGTH // CYCLE_LENGTH in answered_cycles:
+                    answers[batch_step].append(gradient)
         saved = driver.engine.checkpoint
         assert driver.get_forecast().step == saved.step == step
         assert saved.shed_count == saved.idle_count
@@ -62,6 +63,12 @@ def test_only_gradient_of_a_shared_batch_is_applied_in_an_idle_step():
     assert len(full["applied"]) == CYCLE_LENGTH
     assert reduced["applied"] == full["applied"]
     assert len(reduced["updates"]) <= 2 * CYCLE_LENGTH
+
+
+def test_gradients_of_a_neighbor_that_trains_only_in_idle_cycles_are_applied():
+    events = run_set(1, answered_cycles=[2])
+    assert len(events["batches"]) == CYCLE_LENGTH
+    assert len(events["updates"]) == 2 * CYCLE_LENGTH
 
 
 @pytest.mark.parametrize(("block_count", "use_count"), [(1, 1), (2, 2), (3, 4), (5, 8), (300, 8)])

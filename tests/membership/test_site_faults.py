@@ -7,13 +7,18 @@ from unittest import mock
 
 import pytest
 
+from splitcast.admin import membership_refresh
 from splitcast.admin.membership_refresh import refresh_membership
 from splitcast.errors import InputError
 from splitcast.region.downloads import get_site_file_name
 from splitcast.region.manifest_file import read_manifest
 from splitcast.server.configuration_loader import ConfigurationLoader
 from splitcast.settings.site_configuration import get_configuration_version, read_settings
-from splitcast.settings.subscription import MANIFEST_NOT_REFRESHED, read_subscription
+from splitcast.settings.subscription import (
+    MANIFEST_NOT_REFRESHED,
+    read_subscription,
+    update_subscription,
+)
 from splitcast.site import membership_poller
 from splitcast.site.membership_poller import MembershipPoller
 from tests.membership.support import (
@@ -38,7 +43,7 @@ SETTINGS_PATH = Path("b/site.toml")
 @pytest.fixture(autouse=True)
 def _refresh_in_this_process(monkeypatch):
     def run_refresh(configuration, skipped_urls, files):
-        return refresh_membership(configuration.directory, skipped_urls, files.values())
+        return refresh_membership(configuration.directory, skipped_urls, files.values(), True)
 
     monkeypatch.setattr(membership_poller, "_run_refresh_process", run_refresh)
 
@@ -219,6 +224,21 @@ def test_key_switch_finishes_after_a_crash_at_any_write():
         if not paths:
             break
     assert write_index > 5
+
+
+def test_previous_certificate_stays_published_while_connections_are_renewed(monkeypatch):
+    monkeypatch.setattr(membership_refresh, "MIN_CARD_HOLD_S", 600)
+    invoke("site rotate-certificate b")
+    make_key_switch_due("b")
+    poller, previous_fingerprint = create_poller("b"), get_fingerprint("b")
+    poller.run_poll()
+    invoke("site update a --advertise-host a.example.org")
+    poller.run_poll()
+    assert get_fingerprint("b") != previous_fingerprint
+    assert len(read_manifest(MANIFEST).sites["b"].certificates) == 2
+    update_subscription(Path("b"), card_hold_time=1.0)
+    poller.run_poll()
+    assert len(read_manifest(MANIFEST).sites["b"].certificates) == 1
 
 
 def test_unblock_resumes_the_exchange_after_a_rotation(chain):

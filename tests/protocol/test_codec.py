@@ -33,6 +33,18 @@ def transfer_frames(frames, hello=HELLO):
     return decoder.decode_frames(b"".join(map(encoder.encode_frame, frames)))
 
 
+@pytest.mark.parametrize(("hello", "age_days"), [(HELLO, 500), (replace(HELLO, features=1), 10)])
+def test_fractional_step_period_keeps_the_tags(hello, age_days):
+    """A neighbor of release 0.7.0 rounds the period to microseconds, in both directions."""
+    period_s, region_time = 0.3333333333, age_days * 86_400.0
+    encoder, step = FrameEncoder(period_s), int(region_time / period_s)
+    encoder.accept_hello(hello)
+    frame = create_frame(messages=(create_message(LIVE, step, 0),), region_time=region_time)
+    [decoded] = FrameDecoder(period_s, hello).decode_frames(encoder.encode_frame(frame))
+    assert [message.step for message in decoded.messages] == [step]
+    assert (encoder._step_period_us == 333_333) == (hello.features == 1)
+
+
 def create_renewal(step, embedding_id):
     return Message(RENEWAL, step, 0, 7, b"", embedding_id=embedding_id)
 

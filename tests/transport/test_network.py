@@ -1,8 +1,9 @@
 """The state machine over real sockets. test_machine.py has its rules, in simulated time."""
 
 import errno
+import math
 import socket
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import replace
 from unittest.mock import Mock, call
 
@@ -118,6 +119,32 @@ def test_higher_id_reaches_a_neighbor_at_a_replica_address(configurations, close
     with ExitStack() as stack:
         networks = [open_runtime(stack, configuration).network for configuration in pair]
         assert wait_until(lambda: poll_handshake_result(networks)) == "connected"
+
+
+def test_outbound_only_site_accepts_no_connection(configurations, networks):
+    manifest = configurations[1].manifest
+    entry = msgspec.structs.replace(manifest.sites["south"], outbound_only=True)
+    manifest = msgspec.structs.replace(manifest, sites=manifest.sites | {"south": entry})
+    networks[1].reconfigure(replace(configurations[1], manifest=manifest))
+    with socket.create_connection(("127.0.0.1", configurations[1].settings.peer_port)) as client:
+        networks[1].poll_connections(read_monotonic() + 5)
+        assert not networks[1].machine.attempts
+        client.settimeout(5)
+        with suppress(ConnectionResetError):
+            assert client.recv(1) == b""
+
+
+def test_silent_relay_is_bypassed_before_the_timeout_of_a_slow_edge(networks, monkeypatch):
+    network, connection = networks[0], networks[0].edges["south"].connection
+    monkeypatch.setattr(network.machine.protocol, "get_frame_period", lambda *_: 1.0)
+    monkeypatch.setattr(network.machine, "_get_budget_time", lambda monotonic: monotonic)
+    monkeypatch.setattr(connection.link, "is_relayed", True)
+    open_links = network._dialers["south"].open_links = Mock(return_value=[])
+    network._direct_dial_time = math.inf
+    for silence_s, expected_calls in ((0, []), (6, [False])):
+        connection.progress_time = read_monotonic() - silence_s
+        network._renew_connections()
+        assert [item.args[-1] for item in open_links.call_args_list] == expected_calls
 
 
 def test_exhausted_descriptors_cause_no_busy_loop(configurations, networks, monkeypatch):

@@ -6,6 +6,7 @@ loads no cryptography. All changes go through `edit_site`, and so through a repl
 
 import os
 import sys
+import time
 from collections.abc import Callable, Collection, Iterable
 from concurrent.futures import as_completed
 from functools import partial
@@ -36,11 +37,12 @@ from splitcast.region.membership import CARD_FILE, read_card
 from splitcast.region.signatures import decode_site_key
 from splitcast.schema.problems import Problem
 from splitcast.settings.approval import read_joined_parameters
-from splitcast.settings.site_configuration import IDENTITY_FILE
+from splitcast.settings.site_configuration import IDENTITY_FILE, read_settings
 from splitcast.settings.subscription import (
     CARD_NOT_PUBLISHED,
     MANIFEST_NOT_REFRESHED,
     MANIFEST_REFUSED,
+    MAX_CARD_HOLD_S,
     compute_card_digest,
     describe_problem,
     read_subscription,
@@ -48,11 +50,16 @@ from splitcast.settings.subscription import (
 )
 from splitcast.system.priority import end_with_parent
 
+# After a key switch, the old certificate stays published until all connections can be renewed.
+MIN_CARD_HOLD_S = 3.0
+RENEWAL_BYTES = 20_000  # of the budget per neighbor: 3 handshakes, which get under half of it
+
 
 def refresh_membership(
     directory: Path,
     skipped_urls: Collection[str] = (),
     seen_files: Iterable[tuple[str, bytes]] = (),
+    is_poll: bool = False,
 ) -> list[Problem]:
     """Return what has failed. A site that follows no signed revisions is left unchanged.
 
@@ -62,8 +69,8 @@ def refresh_membership(
     try:
         # After a failed fetch, the neighbors may not have been able to fetch the new key either.
         if not problems and edit_site(directory, _switch_key):
-            return []  # the site renews its connections before the next refresh withdraws the key
-        if _publish_card(directory):
+            return []  # the site renews its connections before a later refresh withdraws the key
+        if _publish_card(directory, is_poll):
             problems = _fetch_revision(directory, skipped_urls)
     except (SplitcastError, OSError) as error:
         problems.append(describe_problem(CARD_NOT_PUBLISHED, error))
@@ -125,15 +132,22 @@ def _switch_key(files: Path) -> bool:
         return False
     if is_pending := is_rotation_pending(files):
         finish_certificate_rotation(files)
-    update_subscription(files, key_switch_time=0.0)
+    settings = read_settings(files)
+    renewal_bytes = RENEWAL_BYTES * len(settings.approved_fingerprints)
+    hold_s = min(
+        MIN_CARD_HOLD_S + renewal_bytes / settings.peer_budget_bytes_per_s, MAX_CARD_HOLD_S
+    )
+    update_subscription(files, key_switch_time=0.0, card_hold_time=time.time() + hold_s)
     return is_pending
 
 
-def _publish_card(directory: Path) -> bool:
+def _publish_card(directory: Path, is_poll: bool) -> bool:
     """Return whether the card had changed, and the registrar has accepted it."""
 
     def prepare_request(files: Path) -> tuple[str, str, SignedRequest] | None:
         subscription = read_subscription(files)
+        if subscription and is_poll and subscription.get_card_hold_s():
+            return None
         if subscription and subscription.has_unpublished_card(files):
             return subscription.registrar_url, compute_card_digest(files), sign_card(files)
         return None
@@ -142,7 +156,7 @@ def _publish_card(directory: Path) -> bool:
         return False
     registrar_url, card_digest, request = prepared
     send_request(registrar_url, request)
-    edit_site(directory, partial(update_subscription, card_digest=card_digest))
+    edit_site(directory, partial(update_subscription, card_digest=card_digest, card_hold_time=0.0))
     return True
 
 
@@ -153,7 +167,8 @@ def _run_process(directory: str, parent_pid: str, descriptor: str, *skipped_urls
     os.nice(10)
     path = Path(f"/proc/{parent_pid}/fd/{descriptor}")
     seen_files = msgpack.decode(path.read_bytes(), type=list[tuple[str, bytes]])
-    path.write_bytes(json.encode(refresh_membership(Path(directory), skipped_urls, seen_files)))
+    problems = refresh_membership(Path(directory), skipped_urls, seen_files, is_poll=True)
+    path.write_bytes(json.encode(problems))
 
 
 if __name__ == "__main__":

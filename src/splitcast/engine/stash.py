@@ -107,6 +107,9 @@ class Stash:
         """Return whether a gradient is waiting that is its neighbor's only one for a batch."""
         return any(weight > 1 for _, _, weight in self._gradients)
 
+    def list_gradient_senders(self) -> set[str]:
+        return {neighbor_id for payloads in self._gradients.values() for neighbor_id in payloads}
+
     def take_gradients(self, step: int) -> list[ReturnedGradients]:
         """Consume the gradients that apply at `step`."""
         taken = []

@@ -14,6 +14,7 @@ from splitcast.history.history import History
 from splitcast.history.site_history import SiteHistory
 from splitcast.model.site_model import SiteModel, TrainResult
 from splitcast.protocol.batch_schedule import (
+    SET_LENGTH,
     get_batch_number,
     get_batch_origins,
     get_lookahead_step,
@@ -76,6 +77,7 @@ class SplitTrainer:
         self._neighbors = neighbors
         self._stash = stash
         self._generation = 0
+        self._answered_steps: dict[str, int] = {}  # see `_has_unrepeated_gradient`
         self.set_model(parameters, model, history)
 
     def set_model(
@@ -98,11 +100,14 @@ class SplitTrainer:
         gradients_applied: list[tuple[str, int]] = []
         values: dict[str, Floats] = {}
         # An idle step still sends its embeddings, so the neighbors train as they would otherwise.
-        if is_idle := self._model.is_idle_step(step) and not stash.has_shared_gradient():
+        is_optional = self._model.is_idle_step(step)
+        if is_idle := is_optional and not self._has_unrepeated_gradient(step):
             stash.take_gradients(step)  # other uses of their batches return further ones
         elif shedder.keeps_batch(step):
             result, gradients_applied = self._train_batch(step, origin, received)
             values["gradients"] = result.gradients
+            if self._answered_steps and not is_optional:
+                self._answered_steps |= {key: step for key, _ in gradients_applied}
         stash.evict_entries(step)
         if shedder.keeps_batch(step + PIPELINE_DEPTH):
             entry = self._encode_batch(step + PIPELINE_DEPTH, origin)
@@ -126,6 +131,16 @@ class SplitTrainer:
         if not entry.rows:
             entry.rows = _quantize(embeddings=entry.batch.embeddings)[0].tobytes()
         return entry.rows
+
+    def _has_unrepeated_gradient(self, step: int) -> bool:
+        """Return whether a waiting gradient may be its neighbor's only one for a batch.
+
+        A large site trains on an edge in few cycles, which may all be idle ones of this site. Then
+        a whole set passes in which none of its gradients arrives in a step that is not idle.
+        """
+        senders, steps = self._stash.list_gradient_senders(), self._answered_steps
+        is_overdue = any(steps.setdefault(key, step) < step - SET_LENGTH for key in senders)
+        return is_overdue or self._stash.has_shared_gradient()
 
     def _share_batches(self, step: int, entry: StashEntry) -> None:
         """`entry` stands in for a batch of this set that was not encoded a set ahead."""

@@ -143,11 +143,18 @@ def _get_row_size(kind: MessageKind, slot_count: int) -> int:
     return ROW_SIZE + (slot_count - SLOT_COUNT) * SLOT_SIZE
 
 
+def _get_period_us(step_period_s: float, features: int = Feature.EXACT_PERIOD) -> float:
+    """A whole number is an int, with which both variants divide exactly alike."""
+    period_us = step_period_s * 1e6
+    is_exact = features & Feature.EXACT_PERIOD and abs(period_us - round(period_us)) > 1e-9
+    return period_us if is_exact else round(period_us)
+
+
 class FrameEncoder:
     """Encodes the frames that a site sends on one connection."""
 
     def __init__(self, step_period_s: float) -> None:
-        self._step_period_us = round(step_period_s * 1e6)
+        self._step_period_s, self._step_period_us = step_period_s, _get_period_us(step_period_s)
         self._slot_count, self._max_live_row_count = SLOT_COUNT, LIVE_ROW_COUNT
         self._terms: EdgeTerms | None = None
         self._state: tuple[object, ...] = ()
@@ -156,6 +163,7 @@ class FrameEncoder:
     def accept_hello(self, hello: Hello) -> None:
         """Send only the slots and the optional fields that the neighbor's `hello` offers."""
         self._slot_count = min(hello.slot_count, SLOT_COUNT)
+        self._step_period_us = _get_period_us(self._step_period_s, hello.features)
         if not hello.features & Feature.SPEED_ROW:
             self._max_live_row_count = 1
 
@@ -187,7 +195,12 @@ class FrameEncoder:
                 header += _encode_terms(frame.terms)
             self._terms = frame.terms
 
-        clock_step, live, training, gradients = region_time // self._step_period_us, b"", b"", b""
+        clock_step, live, training, gradients = (
+            int(region_time // self._step_period_us),
+            b"",
+            b"",
+            b"",
+        )
         messages = frame.messages
         if self._slot_count < SLOT_COUNT:
             messages = _resize_messages(messages, SLOT_COUNT, self._slot_count)
@@ -241,7 +254,7 @@ class FrameDecoder:
 
     def __init__(self, step_period_s: float, hello: Hello) -> None:
         """`hello` is the sender's."""
-        self._step_period_us = round(step_period_s * 1e6)
+        self._step_period_us = _get_period_us(step_period_s, hello.features)
         self._incarnation, self._model_id = hello.incarnation, hello.model_id
         self._slot_count = min(hello.slot_count, SLOT_COUNT)
         self._digests = struct.Struct(f"<{hello.slot_count}I")
@@ -309,7 +322,7 @@ class FrameDecoder:
         monotonic, region_time, echo, wall = self._base_times
         region_time += elapsed + region_change
         state, sender, messages = self._state, self._incarnation, []
-        step = region_time // self._step_period_us
+        step = int(region_time // self._step_period_us)
         assert state is not None
         if live_payload:
             self._embedding = Message(

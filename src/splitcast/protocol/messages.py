@@ -46,6 +46,7 @@ class Feature(IntFlag):
     """Optional fields. A connection uses those that both of its ends offer."""
 
     SPEED_ROW = 1  # the second row of a live embedding
+    EXACT_PERIOD = 2  # ages count from a step whose period is not rounded to microseconds
 
 
 class MessageKind(IntEnum):
@@ -129,7 +130,7 @@ class Hello(Struct, frozen=True):
     receiver_record: PeerRecord = PeerRecord()
     release: str = __version__
     slot_count: int = SLOT_COUNT
-    features: int = Feature.SPEED_ROW
+    features: int = Feature.SPEED_ROW | Feature.EXACT_PERIOD
     min_version: int = MIN_WIRE_VERSION
     max_version: int = WIRE_VERSION
 

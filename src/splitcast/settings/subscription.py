@@ -19,6 +19,7 @@ from splitcast.system.files import PRIVATE_MODE, read_toml, write_toml
 
 SUBSCRIPTION_VERSION = 2
 DEFAULT_POLL_INTERVAL_S = 20.0
+MAX_CARD_HOLD_S = 3600.0
 MIN_POLL_INTERVAL_S = 0.1
 MAX_POLL_INTERVAL_S = 86_400.0
 
@@ -69,6 +70,7 @@ class Subscription(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     # Of the site's own changes.
     card_digest: str = ""  # of the last card that the registrar is known to have
     key_switch_time: float = 0.0  # when a published rotation finishes, in Unix seconds
+    card_hold_time: float = 0.0  # until then, connections with the previous key are being renewed
     is_card_restored: bool = False  # from a backup, so the manifest may have a newer address
 
     def has_uninstalled_revision(self, joined: Manifest) -> bool:
@@ -77,6 +79,11 @@ class Subscription(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
 
     def is_key_switch_due(self) -> bool:
         return 0 < self.key_switch_time <= time.time()
+
+    def get_card_hold_s(self) -> float:
+        """Return the remaining seconds, which are 0 if the clock has gone back. Only polls wait."""
+        remaining_s = self.card_hold_time - time.time()
+        return remaining_s if 0 < remaining_s <= MAX_CARD_HOLD_S else 0.0
 
     def has_unpublished_card(self, directory: Path) -> bool:
         """Without a registrar, the operator sends the card to the maintainer."""

@@ -59,5 +59,6 @@ class MembershipService:
     def _schedule_poll(self) -> None:
         assert self._subscription
         delay_s = self._subscription.poll_interval_s * random.uniform(0.8, 1)
+        delay_s = min(delay_s, self._subscription.get_card_hold_s() or delay_s)
         self._is_polling, self._timer = False, self._loop.call_later(delay_s, self._start_poll)
         self.notice_configuration()

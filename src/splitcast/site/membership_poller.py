@@ -111,7 +111,9 @@ class MembershipPoller:
         work = (
             digests.union(self._pending_files) - {subscription.file_digest},
             subscription.has_uninstalled_revision(configuration.manifest),
-            subscription.has_unpublished_card(directory) and compute_card_digest(directory),
+            not subscription.get_card_hold_s()
+            and subscription.has_unpublished_card(directory)
+            and compute_card_digest(directory),
             subscription.is_key_switch_due(),
             subscription.accept_neighbors and list(_list_unapproved_ids(configuration)),
         )

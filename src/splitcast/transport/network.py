@@ -17,13 +17,14 @@ from splitcast.system.clocks import read_instant, read_monotonic
 from splitcast.transport.edge import Edge
 from splitcast.transport.identity import TlsIdentity
 from splitcast.transport.link import Link
-from splitcast.transport.machine import PeerMachine
+from splitcast.transport.machine import SILENCE_TIMEOUT_S, PeerMachine
 from splitcast.transport.routes import Dialer, list_routes
 from splitcast.transport.socket_link import SocketLink, check_tcp_info, configure_socket
 
 ACCEPT_RETRY_DELAY_S = 0.05
 RENEWAL_PERIOD_S = 1.0
 DIRECT_DIAL_PERIOD_S = 60.0  # while a relay carries the edge
+SILENT_FRAME_COUNT = 5
 RESOURCE_ERROR_CODES = (errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM)
 
 logger = logging.getLogger(__name__)
@@ -104,6 +105,7 @@ class PeerNetwork:
         """A connection ends only with the approval of the certificate that it has presented."""
         site_id, now = configuration.site_id, read_instant()
         site = configuration.manifest.sites[site_id]
+        self._is_outbound_only = site.outbound_only
         previous_peers, neighbor_ids = self._peers, self.machine.protocol.list_neighbor_ids()
         self._peers = peers = {
             key: peer for key, peer in configuration.peers.items() if key in neighbor_ids
@@ -141,13 +143,15 @@ class PeerNetwork:
             self._renewal_time = min(self._renewal_time, read_monotonic() + RENEWAL_PERIOD_S)
 
     def _renew_connections(self) -> None:
-        """Replace those that use a key which is about to be withdrawn, or a needless relay."""
+        """Replace those with a key that is about to be withdrawn, or a needless or silent relay."""
         now, self._renewal_time = read_instant(), math.inf
         if is_direct_dial_due := now.monotonic >= self._direct_dial_time:
             self._direct_dial_time = now.monotonic + DIRECT_DIAL_PERIOD_S
         for key, link in self._list_open_links():
             has_outdated_key = self._has_outdated_key(key, link)
-            if has_outdated_key or (link.is_relayed and is_direct_dial_due):
+            if has_outdated_key or (
+                link.is_relayed and (is_direct_dial_due or self._is_silent(key))
+            ):
                 self.machine.renew_edge(key, now)
             if has_outdated_key or link.is_relayed:
                 self._renewal_time = now.monotonic + RENEWAL_PERIOD_S
@@ -159,11 +163,20 @@ class PeerNetwork:
         newest = self._peers[neighbor_id].certificates[-1].strip()
         return link.is_relayed and link.neighbor_certificate != ssl.PEM_cert_to_DER_cert(newest)
 
+    def _is_silent(self, neighbor_id: str) -> bool:
+        """An edge with rare frames has a longer timeout, but another relay can take over sooner."""
+        connection = self.edges[neighbor_id].connection
+        assert connection
+        frame_period_s = self.machine.protocol.get_frame_period(neighbor_id)
+        silence_s = read_monotonic() - connection.progress_time
+        return silence_s > max(SILENCE_TIMEOUT_S, SILENT_FRAME_COUNT * frame_period_s)
+
     def _dial_neighbor(self, neighbor_id: str) -> list[Link]:
         is_direct_only = False
         if connection := self.edges[neighbor_id].connection:
             link = cast(SocketLink, connection.link)
-            is_direct_only = not (link.is_relayed and self._has_outdated_key(neighbor_id, link))
+            needs_route = self._has_outdated_key(neighbor_id, link) or self._is_silent(neighbor_id)
+            is_direct_only = not (link.is_relayed and needs_route)
         return self._dialers[neighbor_id].open_links(self._selector, self.identity, is_direct_only)
 
     def _accept_connection(self, deadline: float) -> None:
@@ -172,6 +185,9 @@ class PeerNetwork:
         except OSError as error:
             if error.errno in RESOURCE_ERROR_CODES:  # the listener stays readable
                 time.sleep(min(max(deadline - read_monotonic(), 0), ACCEPT_RETRY_DELAY_S))
+            return
+        if self._is_outbound_only:
+            tcp_socket.close()
             return
         link = SocketLink(tcp_socket, self._selector, self.identity)
         self.machine.accept_link(link, read_instant())
