@@ -41,12 +41,40 @@ def test_faults_follow_the_seed_and_leave_the_labels_true(tmp_path, case):
     assert totals["all"].compute_mae().tolist() == [0, 0, 0]
 
 
-def test_dead_slice_has_the_detectors_without_readings(tmp_path):
+def test_dead_slice_has_the_detectors_whose_readings_no_control_gets(tmp_path):
     [backtest] = split_case(create_backtest(tmp_path), "faulty")
     is_dead = build_labels(backtest)["b"].masks["dead"][..., 0]
-    newest = backtest.select_sites("b").target_values[np.array(backtest.schedule.scored_rows) - 1]
+    inputs = backtest.select_sites("b").remove_masked_readings()
+    newest = inputs.target_values[np.array(backtest.schedule.scored_rows) - 1]
     assert is_dead.any() and np.isnan(newest[is_dead]).all()
     assert np.isfinite(newest[~is_dead]).mean() > 0.8
+
+
+def test_dead_detectors_send_nothing_or_0_or_a_constant_or_drop_out_daily(tmp_path):
+    [backtest] = split_case(create_backtest(tmp_path), "faulty")
+    # [day, row of the day, detector]
+    values, is_dead = (
+        x.reshape(200, 96, 6) for x in (backtest.dataset.target_values, backtest.dead_cells)
+    )
+    highest, lowest = np.fmax.reduce(values, axis=1), np.fmin.reduce(values, axis=1)
+    is_dead_day = is_dead.all(axis=1)
+    for is_kind in (np.isnan(highest), highest == 0, (highest == lowest) & (lowest > 0)):
+        assert (is_kind & is_dead_day).sum() > 30
+    has_dropout = (lowest == 0) & ~is_dead_day
+    assert (has_dropout[:-2] & has_dropout[1:-1] & has_dropout[2:]).sum() > 10
+
+
+def test_recorded_zeros_of_a_dead_detector_are_reported_and_not_scored(tmp_path):
+    reports, path = [], write_inputs(tmp_path, hours=24 * 10)
+    arrays = dict(np.load(path))
+    arguments = "--topology", tmp_path, "--readings", path, "--variants", "profile,persistence"
+    for value in (np.nan, 0):
+        arrays["flow"][5 * 96 :, 1] = value
+        np.savez(path, **arrays)
+        reports.append(json.loads(run_command("evaluate", *arguments, "--json").stdout))
+    assert [report["masked_readings"] for report in reports] == [{}, {"a1": 2 * 96}]
+    assert reports[0]["variants"] == reports[1]["variants"]
+    assert "192 masked readings" in run_command("evaluate", *arguments).stdout
 
 
 def test_swap_exchanges_unlinked_detectors_of_one_site(tmp_path):

@@ -187,6 +187,15 @@ def test_confirmation_that_names_a_detector_accepts_its_zeros():
     assert "stuck" not in corridor.advance_to(corridor.end)
 
 
+@pytest.mark.parametrize("target", ["flow", "speed"])
+def test_detector_that_was_dead_from_its_first_reading_has_no_forecast(target):
+    corridor = Corridor(target=target)
+    corridor.set_failure("zero", slice(3, 5), MONDAY, NOON)
+    assert corridor.advance_to(NOON) == {flag: ["d3", "d4"] for flag in ("stuck", "no_readings")}
+    assert np.isnan(corridor.predict_served().values[:, 0]).nonzero()[0].tolist() == [3, 4]
+    assert not corridor.advance_to(NOON + HOUR_S).keys() & {"stuck", "no_readings"}
+
+
 @pytest.mark.parametrize("age_s", [2 * HOUR_S, 3 * DAY_S])
 @pytest.mark.parametrize("target", ["flow", "speed"])
 def test_event_leaves_a_dead_detector_masked(target, age_s):

@@ -146,13 +146,16 @@ def test_first_workday_of_a_new_site_is_not_undecided():
     assert history.get_detector_flags(MONDAY + 8 * HOUR_S) == {}
 
 
-def test_queue_on_a_quiet_road_is_followed_in_percent():
+@pytest.mark.parametrize(("unit", "factor"), [("percent", 1), ("unspecified", 0.01)])
+def test_queue_on_a_quiet_road_is_followed_whatever_the_unit_of_one_detector(unit, factor):
     times, ids = np.arange(NOON - 9 * DAY_S, NOON, 300), tuple("abcdefgh")
     generator, shape = np.random.default_rng(0), (len(times), len(ids))
     occupancies, speeds = generator.uniform(0.5, 0.9, shape), generator.normal(85, 3, shape)
     occupancies[-5:, 3], speeds[-5:, 3] = generator.uniform(30, 45, 5), generator.uniform(6, 12, 5)
-    history = History(create_parameters(target="occupancy", unit="percent"), ids)
+    occupancies *= factor
+    occupancies[:, 7] *= 1 if unit == "percent" else 500
+    history = History(create_parameters(target="occupancy", unit=unit), ids)
     values = {"occupancy": np.float32(occupancies), "speed": np.float32(speeds)}
     history.add_readings(ReadingBlock(times, ids, values))
     assert history.get_detector_flags(NOON) == {"undecided": ["d"]}
-    assert history.read_means(np.array([NOON]))[0, 3] >= 30
+    assert history.read_means(np.array([NOON]))[0, 3] >= 30 * factor

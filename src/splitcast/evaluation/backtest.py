@@ -15,6 +15,7 @@ from splitcast.evaluation.cases import Backtest, split_case
 from splitcast.evaluation.dataset import Dataset, build_dataset, check_site_readings
 from splitcast.evaluation.feeds import HIDDEN_S
 from splitcast.evaluation.forecasts import Forecasts
+from splitcast.evaluation.masking import mark_masked_readings
 from splitcast.evaluation.parallel import Frames, Job, ProgressCallback, SiteProgram, run_jobs
 from splitcast.evaluation.scores import Scorer, Scores
 from splitcast.evaluation.site_runner import RunOptions, count_rounds, run_backtest_site
@@ -87,7 +88,8 @@ def run_backtest(
     core_count: int | None = None,
     case: str = "mature",
 ) -> Scores:
-    backtests = split_case(backtest, case)
+    dataset = mark_masked_readings(backtest.manifest, backtest.dataset)
+    backtests = split_case(replace(backtest, dataset=dataset), case)
     scorer = Scorer(backtests, variants)
     for variant, site_id, forecasts in generate_forecasts(
         backtests, variants, report_progress, core_count
@@ -126,7 +128,7 @@ def generate_forecasts(
     if names := {"profile", "persistence"} & set(variants):
         for backtest in backtests:
             for site_id in backtest.list_scored_sites():
-                dataset = backtest.select_sites(site_id)
+                dataset = backtest.select_sites(site_id).remove_masked_readings()
                 baselines = predict_baselines(dataset, backtest.schedule.scored_rows)
                 yield from ((name, site_id, baselines[name]) for name in names)
 
@@ -194,8 +196,8 @@ def _plan_tree_job(key: RunKey, backtest: Backtest, site_id: str) -> Job:
     is_shared = key.variant == "shared_trees" and site.neighbors
     program = partial(
         run_trees,
-        backtest.select_sites(site_id),
-        backtest.select_sites(*site.neighbors) if is_shared else None,
+        backtest.select_sites(site_id).remove_masked_readings(),
+        backtest.select_sites(*site.neighbors).remove_masked_readings() if is_shared else None,
         backtest.schedule.scored_rows,
     )
     cost = TREE_COST_ROUNDS * len(site.detectors)

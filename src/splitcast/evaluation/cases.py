@@ -11,8 +11,8 @@ from splitcast.evaluation.dataset import Dataset, check_site_readings, restrict_
 from splitcast.evaluation.input_faults import (
     KNOWN_KINDS,
     UNSEEN_KINDS,
+    add_failures,
     corrupt_readings,
-    remove_readings,
 )
 from splitcast.evaluation.schedule import BacktestSchedule
 from splitcast.model.config import ModelConfig
@@ -26,7 +26,7 @@ CASES = {
     "new": "each site in turn has 1 hour of history; its next 2 days are scored",
     "week": "each site in turn has 7 days of history; its next 2 days are scored",
     "small": "3 detectors of each site become a site; its last 7 days are scored",
-    "faulty": "35% of the detectors are dead; feeds are late, and down 5% of the time",
+    "faulty": "35% of the detectors are silent, 0 or constant; feeds are late, and 5% down",
     "corrupt": "10% of the readings are halved, doubled, stuck, zero or swapped",
     "distorted": "10% of the readings are scaled by 2/3 or 1.6, noisy or drifting",
 }
@@ -91,7 +91,7 @@ def split_case(backtest: Backtest, case: str) -> list[Backtest]:
 def _add_input_faults(backtest: Backtest, case: str) -> Backtest:
     manifest, dataset = backtest.manifest, backtest.dataset
     if case == "faulty":
-        inputs, dead_cells = remove_readings(manifest, dataset)
+        inputs, dead_cells = add_failures(manifest, dataset)
         return replace(backtest, dataset=inputs, true_dataset=dataset, dead_cells=dead_cells)
     if case in FAULT_KINDS:
         inputs = corrupt_readings(manifest, dataset, FAULT_KINDS[case])

@@ -30,6 +30,8 @@ class Dataset:
     values: dict[Quantity, NDArray[np.float32]]  # each [row, detector]; NaN is missing
     links: tuple[Link, ...] = ()
     delay_rows: dict[str, int] = field(default_factory=dict)  # by which a detector's feed is late
+    # Like `values`: the readings that are known to be wrong. Only the product gets them.
+    masked_cells: dict[Quantity, NDArray[np.bool_]] = field(default_factory=dict)
 
     @property
     def target_values(self) -> NDArray[np.float32]:
@@ -53,13 +55,23 @@ class Dataset:
 
     def select_rows(self, start_row: int, end_row: int) -> "Dataset":
         values = self.get_block(start_row, end_row).values
-        return replace(self, start=self.get_time(start_row), values=values)
+        masks = {name: array[start_row:end_row] for name, array in self.masked_cells.items()}
+        return replace(self, start=self.get_time(start_row), values=values, masked_cells=masks)
 
     def select_detectors(self, detector_ids: tuple[str, ...]) -> "Dataset":
         indices = {detector_id: index for index, detector_id in enumerate(self.detector_ids)}
         columns = [indices[detector_id] for detector_id in detector_ids]
         values = {name: array.take(columns, axis=1) for name, array in self.values.items()}
-        return replace(self, detector_ids=detector_ids, values=values)
+        masks = {name: array.take(columns, axis=1) for name, array in self.masked_cells.items()}
+        return replace(self, detector_ids=detector_ids, values=values, masked_cells=masks)
+
+    def remove_masked_readings(self) -> "Dataset":
+        """Return the readings for the labels and the controls."""
+        values = self.values | {
+            name: np.where(is_masked, np.float32(np.nan), self.values[name])
+            for name, is_masked in self.masked_cells.items()
+        }
+        return replace(self, values=values, masked_cells={})
 
     def group_columns_by_delay(self) -> dict[int, list[int]]:
         groups: dict[int, list[int]] = {}

@@ -27,6 +27,8 @@ DEAD_DETECTORS = EpisodeRate(0.35, DAY_S, 28 * DAY_S)
 FEED_OUTAGES = EpisodeRate(0.05, 600, 6 * HOUR_S)
 WRONG_READINGS = EpisodeRate(0.10, HOUR_S, DAY_S)
 MAX_FEED_DELAY_S = 600
+FAILURE_KINDS = ("silent", "zero", "constant", "dropout")  # the last is 0 at some hours of each day
+MIN_DROPOUT_S, MAX_DROPOUT_S = 2 * HOUR_S, 12 * HOUR_S
 ADJACENT_FAULT_PROBABILITY = 0.2
 
 Random = np.random.Generator
@@ -43,7 +45,7 @@ _FACTORS: Mapping[str, FactorFunction] = {
 }
 
 
-def remove_readings(manifest: Manifest, dataset: Dataset) -> tuple[Dataset, Booleans]:
+def add_failures(manifest: Manifest, dataset: Dataset) -> tuple[Dataset, Booleans]:
     """Add dead detectors, feed outages and feed delays. Also return the dead [row, detector]."""
     random, interval_s = (
         np.random.default_rng(manifest.parameters.seed),
@@ -51,10 +53,21 @@ def remove_readings(manifest: Manifest, dataset: Dataset) -> tuple[Dataset, Bool
     )
     is_dead, is_down = np.zeros((2, *dataset.target_values.shape), np.bool_)
     choose_columns = _build_column_chooser(random, _find_adjacent_columns(manifest, dataset))
+    values = {quantity: array.copy() for quantity, array in dataset.values.items()}
+    (kind_random,) = random.spawn(1)
     for rows, columns in _draw_episodes(
         random, is_dead, DEAD_DETECTORS, interval_s, choose_columns
     ):
-        is_dead[rows, columns] = True
+        kind = FAILURE_KINDS[int(kind_random.integers(len(FAILURE_KINDS)))]
+        indexes = np.arange(*rows.indices(dataset.row_count))
+        if kind == "dropout":
+            phases_s = (indexes * interval_s + kind_random.integers(DAY_S)) % DAY_S
+            indexes = indexes[phases_s < kind_random.integers(MIN_DROPOUT_S, MAX_DROPOUT_S)]
+        cells = np.ix_(indexes, columns)
+        is_dead[cells] = True
+        for quantity, array in dataset.values.items():
+            constants = _find_first_readings(array[rows, columns])
+            values[quantity][cells] = {"silent": np.nan, "constant": constants}.get(kind, 0)
     sites = _list_site_columns(manifest, dataset)
     for rows, columns in _draw_episodes(
         random, is_down, FEED_OUTAGES, interval_s, lambda: sites[random.integers(len(sites))]
@@ -66,11 +79,10 @@ def remove_readings(manifest: Manifest, dataset: Dataset) -> tuple[Dataset, Bool
         for site, delay in zip(manifest.sites.values(), delays, strict=True)
         for detector_id in site.detectors
     }
-    values = {
-        quantity: np.where(is_dead | is_down, np.float32(np.nan), array)
-        for quantity, array in dataset.values.items()
-    }
-    return replace(dataset, values=values, delay_rows=delay_rows), is_dead
+    for quantity, array in dataset.values.items():
+        values[quantity][is_down | np.isnan(array)] = np.nan
+    masks = {quantity: is_dead | dataset.masked_cells.get(quantity, False) for quantity in values}
+    return replace(dataset, values=values, delay_rows=delay_rows, masked_cells=masks), is_dead
 
 
 def corrupt_readings(manifest: Manifest, dataset: Dataset, kinds: Sequence[str]) -> Dataset:
@@ -93,7 +105,7 @@ def corrupt_readings(manifest: Manifest, dataset: Dataset, kinds: Sequence[str])
         for quantity, array in dataset.values.items():
             readings = array[rows, sources]
             if kind == "stuck":
-                readings = readings[np.isfinite(readings).argmax(0), np.arange(len(columns))]
+                readings = _find_first_readings(readings)
             elif kind == "zero":
                 readings = np.zeros_like(readings)
             elif kind in _FACTORS and quantity == parameters.target:
@@ -103,6 +115,11 @@ def corrupt_readings(manifest: Manifest, dataset: Dataset, kinds: Sequence[str])
     for quantity, array in dataset.values.items():
         values[quantity][np.isnan(array)] = np.nan
     return replace(dataset, values=values)
+
+
+def _find_first_readings(readings: Floats) -> Floats:
+    """[row, column] -> [column], which is NaN without any."""
+    return np.asarray(readings[np.isfinite(readings).argmax(0), np.arange(readings.shape[1])])
 
 
 def _draw_episodes(

@@ -63,6 +63,7 @@ def build_report(scores: Scores) -> dict[str, Any]:
         "scored_to": datetime.fromtimestamp(scores.end, UTC),
         "block_s": scores.block_s,
         "confidence_level": CONFIDENCE_LEVEL,
+        "masked_readings": scores.masked_counts,
         "variants": {
             variant: {name: item.compute_mae().tolist() for name, item in slices.items()}
             for variant, slices in totals.items()

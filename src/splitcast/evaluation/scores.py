@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import reduce
 from operator import add
 
@@ -26,7 +26,7 @@ from splitcast.schema.time_grid import DAY_S
 GENERAL_SLICES = ("all", "boundary", "sudden_change", "feed_late", "feed_outage", "not_repeated")
 CONGESTION_SLICES = ("congested", "neighbor_queue")  # empty without speeds
 SLICES = GENERAL_SLICES + CONGESTION_SLICES
-DEAD_SLICE = "dead"  # only in a case with dead detectors
+DEAD_SLICE, WORKING_SLICE = "dead", "working"  # only in a case with dead detectors
 SUDDEN_CHANGE_FRACTION = 0.05
 MEAN_VARIANT = "local_mean"  # scored whenever both of MEAN_MEMBERS are
 MEAN_MEMBERS = ("local", "trees")
@@ -45,6 +45,8 @@ class Scores:
     # By variant, site id and key: a slice, or one of the keys above. The "error" of a coverage is
     # 1 for a label inside the interval, and ONSET_KEY has the totals of `count_onsets`.
     totals: dict[str, dict[str, dict[str, ErrorTotals]]]
+    # By detector id, the recorded readings of the scored span that are masked, and so no labels.
+    masked_counts: dict[str, int] = field(default_factory=dict)
 
     def has_key(self, variant: str, key: str) -> bool:
         return any(key in site for site in self.totals[variant].values())
@@ -77,8 +79,13 @@ class Scorer:
             start=dataset.get_time(rows.start),
             end=dataset.get_time(rows.stop),
             block_s=choose_block_rows(len(rows), interval_s) * interval_s,
-            slice_names=SLICES if backtest.dead_cells is None else (*SLICES, DEAD_SLICE),
+            slice_names=SLICES
+            if backtest.dead_cells is None
+            else (*SLICES, DEAD_SLICE, WORKING_SLICE),
             totals={name: {} for name in [*variants, *[MEAN_VARIANT] * self._scores_mean]},
+            masked_counts={
+                name: count for item in backtests for name, count in _count_masked_readings(item)
+            },
         )
 
     def add_forecasts(self, variant: str, site_id: str, forecasts: Forecasts) -> None:
@@ -93,7 +100,7 @@ class Scorer:
 class SiteLabels:
     """One site's labels [origin, detector, horizon], on all of which every variant is scored.
 
-    They come from the unscreened readings. Origins before the site's first reading have none.
+    They come from the unmasked readings. Origins before the site's first reading have none.
     """
 
     def __init__(
@@ -169,7 +176,9 @@ class SiteLabels:
 
 def build_labels(backtest: Backtest, omits_repeated: bool = False) -> dict[str, SiteLabels]:
     """Return the scored sites' labels. The threshold of a sudden change is common to them."""
-    backtest = replace(backtest, dataset=backtest.true_dataset or backtest.dataset)
+    backtest = replace(
+        backtest, dataset=(backtest.true_dataset or backtest.dataset).remove_masked_readings()
+    )
     boundary_ids = _find_boundary_detectors(backtest.manifest)
     scored_rows = backtest.schedule.scored_rows
     region = backtest.select_sites(*backtest.manifest.sites)
@@ -186,6 +195,7 @@ def build_labels(backtest: Backtest, omits_repeated: bool = False) -> dict[str, 
             indices = list(map(backtest.dataset.detector_ids.index, dataset.detector_ids))
             is_dead = backtest.dead_cells[np.ix_(np.array(scored_rows) - 1, indices)]
             labels[site_id].masks[DEAD_SLICE] = is_dead[..., None]
+            labels[site_id].masks[WORKING_SLICE] = ~is_dead[..., None]
     errors = np.concatenate([site.extrapolation_errors for site in labels.values()], axis=1)
     thresholds = [
         np.quantile(known, 1 - SUDDEN_CHANGE_FRACTION) if len(known) else np.inf
@@ -194,6 +204,18 @@ def build_labels(backtest: Backtest, omits_repeated: bool = False) -> dict[str, 
     for site in labels.values():
         site.masks["sudden_change"] = site.extrapolation_errors > thresholds
     return labels
+
+
+def _count_masked_readings(backtest: Backtest) -> list[tuple[str, int]]:
+    """Return the scored detectors that have masked readings of the target, with their number."""
+    backtest = replace(backtest, dataset=backtest.true_dataset or backtest.dataset)
+    rows = backtest.schedule.scored_rows
+    dataset = backtest.select_sites(*backtest.list_scored_sites()).select_rows(
+        rows.start, rows.stop
+    )
+    is_masked = dataset.masked_cells.get(dataset.parameters.target, False)
+    counts = (np.isfinite(dataset.target_values) & is_masked).sum(axis=0).tolist()
+    return [item for item in zip(dataset.detector_ids, counts, strict=True) if item[1]]
 
 
 def _find_repeated_labels(dataset: Dataset, scored_rows: range) -> Booleans:

@@ -1,7 +1,6 @@
-"""Whole-span arrays of unscreened readings, for the controls and the slices.
+"""Whole-span arrays of readings, for the controls and the slices.
 
-They share no profile or screening code with the product, so that a change of the product can
-neither weaken a control nor select other labels.
+They share no profile code with the product, so that a change of its model cannot weaken a control.
 """
 
 import numpy as np

@@ -10,10 +10,11 @@ from rich.table import Table
 from rich.text import Text
 
 from splitcast.evaluation.metrics import Gain
-from splitcast.evaluation.scores import DEAD_SLICE, GENERAL_SLICES, SPEED_KEYS
+from splitcast.evaluation.scores import DEAD_SLICE, GENERAL_SLICES, SPEED_KEYS, WORKING_SLICE
 from splitcast.schema.quantities import HORIZONS_MIN
 
 GAIN_SLICES = GENERAL_SLICES[:5]  # as many as fit 80 columns
+MAX_MASKED_DETECTOR_COUNT = 5  # those with the most masked readings
 SPEED_SLICES = list(SPEED_KEYS)[1:]
 
 
@@ -30,15 +31,23 @@ def build_tables(report: dict[str, Any]) -> Iterator[Table]:
             for variant, slices in report["variants"].items()
         ],
     )
-    if any(DEAD_SLICE in slices for slices in report["variants"].values()):
+    if counts := report["masked_readings"]:
+        names = sorted(counts, key=counts.get, reverse=True)[:MAX_MASKED_DETECTOR_COUNT]
         yield create_table(
-            "MAE at dead detectors",
-            ["variant", *(f"{horizon} min" for horizon in HORIZONS_MIN)],
-            [
-                [variant, *map(format_number, slices[DEAD_SLICE])]
-                for variant, slices in report["variants"].items()
-            ],
+            f"Not scored: {sum(counts.values())} masked readings of {len(counts)} detectors",
+            ["detector", "readings"],
+            [[name, str(counts[name])] for name in names],
         )
+    for key in (DEAD_SLICE, WORKING_SLICE):
+        if any(key in slices for slices in report["variants"].values()):
+            yield create_table(
+                f"MAE at {key} detectors",
+                ["variant", *(f"{horizon} min" for horizon in HORIZONS_MIN)],
+                [
+                    [variant, *map(format_number, slices[key])]
+                    for variant, slices in report["variants"].items()
+                ],
+            )
     level = f"{report['confidence_level']:.0%} interval"
     if report["gains"]:
         yield create_table(

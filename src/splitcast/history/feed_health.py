@@ -24,6 +24,7 @@ from splitcast.schema.time_grid import DAY_S, HOUR_S
 STALE_AFTER_S = 900
 WARM_UP_DAYS = 1.5
 MIN_CONSTANT_ROWS = 16
+MIN_ZERO_DAYS = 1  # of nothing but zeros, for a detector to count as dead without a reference
 MIN_SHIFT_DURATION_S = 1800  # for which a majority that is now silent must have shown a shift
 MIN_TRAFFIC_SHARE = 1 / 3  # of a detector's low reference at the shift's level, to show it
 # A masked reading can make a closure doubtful, but does not end its run of zeros.
@@ -66,7 +67,13 @@ class FeedHealth:
         observed_days = readings.get_observed_days()
         is_stopped = IS_STOP_CAUSE[newest] & (screener.state.zero_evidence >= STOPPED_EVIDENCE)
         is_stopped &= screener.state.closed_rows == NO_ROW
-        is_dead = newest == Cause.DEAD
+        # [D] No reference shows the traffic of a detector that was dead from its first reading.
+        self._has_only_zeros: Booleans = (readings.get_mean_values() == 0) & ~is_closed
+        if self._has_only_zeros.any():
+            self._has_only_zeros &= readings.find_level_starts() == 0
+            self._has_only_zeros &= (observed_days >= MIN_ZERO_DAYS) | (readings.target == "speed")
+        is_dead = self._has_only_zeros & is_present.any(axis=0) & (observed_days >= MIN_ZERO_DAYS)
+        is_dead |= newest == Cause.DEAD
         stop_ages_s = origin - screener.state.stop_times
         self.may_be_closed: Booleans = is_stopped & (stop_ages_s < UNDECIDED_ZEROS_S)
         # [D] Speeds of 0 that may be a failure or a closure: the first ones, and those of an event.
@@ -93,7 +100,7 @@ class FeedHealth:
             "undecided": self.may_be_closed | self.may_be_too_high,
             "closed": is_closed,
             "warming_up": observed_days < min(WARM_UP_DAYS, readings.window_days / 2),
-            "no_readings": observed_days == 0,
+            "no_readings": (observed_days == 0) | self._has_only_zeros,
         }
         if screener.speed_causes.read_rows(run_rows[-hour_rows:]).any():
             speed_causes, has_speed = readings.read_speed_causes(run_rows[-hour_rows:])
@@ -133,7 +140,7 @@ class FeedHealth:
         self.is_closed: Booleans = is_closed  # [D] by the readings, and without a declaration
         is_restricted = is_closed | self.may_be_closed | self._flags["no_readings"]
         if is_restricted.any() or self.open_shares is not None:
-            shares = np.where(observed_days > 0, ~is_closed, np.float32(np.nan))[:, None]
+            shares = np.where(self._flags["no_readings"], np.float32(np.nan), ~is_closed)[:, None]
             declared = 1 if self.open_shares is None else self.open_shares
             self.open_shares = np.where(declared == 0, 0, shares * declared)
 
@@ -189,7 +196,8 @@ class FeedHealth:
     def find_failed_columns(self) -> Booleans:
         """Return [D]: the detectors that are faulty by their own readings, or count nothing."""
         state = self._readings.screener.state
-        return state.faults.is_faulty | (state.zero_evidence >= STOPPED_EVIDENCE)
+        is_stopped = state.zero_evidence >= STOPPED_EVIDENCE
+        return state.faults.is_faulty | is_stopped | self._has_only_zeros
 
     def get_doubt_start(self, column: int) -> int | None:
         """Return the Unix time since which the detector's readings are doubted, if they are."""

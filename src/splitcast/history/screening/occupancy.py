@@ -26,6 +26,7 @@ from splitcast.schema.time_grid import DAY_S, HOUR_S
 MAX_ZERO_RATE = 0.3  # of a site's occupancies; above it, most of a row may be 0 by chance
 MIN_RUN_PROBABILITY = 0.01  # of a detector's routine zeros
 STANDSTILL_OCCUPANCY = 0.95  # as a fraction; only such a queue repeats one value
+MAX_USUAL_FRACTION = 0.5  # of a site's median detector; one in percent does not change the unit
 USUAL_PERIOD_S = 4 * HOUR_S  # a quiet road's mean is mostly noise in a shorter period
 MAX_USUAL_FACTOR = 2.0  # times the typical values
 MAX_SITE_FACTOR = 4.0  # times the typical values, in the last hour at most detectors
@@ -122,7 +123,9 @@ def compute_undecided_limits(reference: Reference, full_value: int) -> Floats:
 def get_full_value(unit: str, reference: Reference) -> int:
     """Return the occupancy of a standstill in the region's unit: 1 or 100."""
     if unit == UNSPECIFIED_UNIT:
-        return 100 if (reference.high > 1).any() else 1
+        highest = np.fmax.reduce(reference.high)
+        (median,) = compute_quantiles(np.where(highest > 0, highest, np.nan)[:, None], (0.5,))
+        return 100 if (highest > 1).any() and median.item() > MAX_USUAL_FRACTION else 1
     return 100 if unit == "percent" else 1
 
 
