@@ -1,6 +1,6 @@
-"""python compare_errors.py DATA MODES NAME...: the MAE of `joint` on 3 days after 21, with all labels.
+"""python compare_errors.py DATA MODES NAME...: the MAE of `joint` on 3 days after 21, all labels.
 
-MODES has `clean`, `faulty` or `silent`, with commas. `silent` is `faulty` without the dead readings.
+MODES has `clean`, `faulty` or `silent`, by commas. `silent` is `faulty` without dead readings.
 """
 
 import sys
