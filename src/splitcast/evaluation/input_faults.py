@@ -66,8 +66,10 @@ def add_failures(manifest: Manifest, dataset: Dataset) -> tuple[Dataset, Boolean
         cells = np.ix_(indexes, columns)
         is_dead[cells] = True
         for quantity, array in dataset.values.items():
-            constants = _find_first_readings(array[rows, columns])
-            values[quantity][cells] = {"silent": np.nan, "constant": constants}.get(kind, 0)
+            if kind == "constant":
+                values[quantity][cells] = _find_first_readings(array[rows, columns])
+            else:
+                values[quantity][cells] = np.nan if kind == "silent" else 0
     sites = _list_site_columns(manifest, dataset)
     for rows, columns in _draw_episodes(
         random, is_down, FEED_OUTAGES, interval_s, lambda: sites[random.integers(len(sites))]
