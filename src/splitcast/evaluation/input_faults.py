@@ -63,7 +63,7 @@ def add_failures(manifest: Manifest, dataset: Dataset) -> tuple[Dataset, Boolean
         if kind == "dropout":
             phases_s = (indexes * interval_s + kind_random.integers(DAY_S)) % DAY_S
             indexes = indexes[phases_s < kind_random.integers(MIN_DROPOUT_S, MAX_DROPOUT_S)]
-        cells = np.ix_(indexes, columns)
+        cells = indexes[:, None], columns
         is_dead[cells] = True
         for quantity, array in dataset.values.items():
             if kind == "constant":
