@@ -1,0 +1,49 @@
+"""Commands and posts that meet the work of an earlier release."""
+
+import shutil
+import tarfile
+from contextlib import closing, suppress
+from pathlib import Path
+
+import pytest
+from msgspec import msgpack
+
+from splitcast.errors import InputError
+from splitcast.schema.readings import ReadingParts
+from splitcast.storage.common.checksums import add_checksum
+from splitcast.storage.common.lock import lock_site_directory
+from splitcast.storage.readings import posts
+from splitcast.storage.readings.changes import run_operations
+from splitcast.storage.readings.records import Metadata
+from splitcast.storage.readings.store import ReadingStore
+from tests.support.readings import START, create_flows, create_sites, get_cells
+from tests.support.restore import invoke_site_command
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="QC1: edits of documents skip the release check"
+)
+def test_command_writes_no_setting_that_the_running_release_rejects(tmp_path):
+    site = create_sites(tmp_path) / "north"
+    shutil.rmtree(site / "state/readings", ignore_errors=True)
+    with closing(ReadingStore(site / "state", 60)) as store, store.open_records(False) as records:
+        records.transaction.put(b"m", add_checksum(msgpack.encode(Metadata(3, 60, version=0))))
+    with lock_site_directory(site), suppress(InputError):  # as a running site of 0.6.0 does
+        invoke_site_command("add-token", site, "prometheus", "--monitoring-only")
+    assert "monitoring_only" not in (site / "site.toml").read_text()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="QC2: an undo of 0.5.0 leaves no layer of parts"
+)
+def test_repeated_post_stores_no_part_that_was_undone_before_the_upgrade(tmp_path):
+    """create_undo_fixture.py describes the store."""
+    with tarfile.open(Path(__file__).with_name("0.5.0-undo.tar.xz")) as archive:
+        archive.extraction_filter = lambda member, _: member
+        archive.extractall(tmp_path)
+    flows = {(START + offset_s, key): 40 for offset_s in (0, 30) for key in "ab"}
+    contents = list(posts.split_contents([ReadingParts(30, create_flows(flows))], 60))
+    with closing(ReadingStore(tmp_path, 60)) as store:
+        operations = posts.plan_request(contents, posts.RequestKey("new", "key"))
+        run_operations(store.apply_operation, operations)
+        assert get_cells(*store.read_blocks()) == {(0, "a"): 10}
