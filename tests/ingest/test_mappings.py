@@ -340,3 +340,29 @@ def test_literal_z_of_a_time_format_is_utc():
     fields = {"time_format": "%Y-%m-%dT%H:%M:%SZ", "time_zone": "Europe/Berlin"}
     parsed = parse_document([{"id": "a", "t": TIME, "n": 5}], **fields)
     assert get_values(parsed) == {(START, "a", "flow"): 5}
+
+
+@pytest.mark.parametrize(
+    ("tag", "fault"),
+    [
+        ("vehicleFlow", "<dataError>true</dataError>"),
+        ("siteMeasurements", "<measurementEquipmentFault/>"),
+    ],
+)
+def test_datex_mapping_omits_a_flow_with_a_fault(tag, fault):
+    case = CASES[name := "datex2_without_table"]
+    text = (PAYLOAD_DIRECTORY / case["files"][0]).read_text().replace(f"<{tag}>", f"<{tag}>{fault}")
+    source = Source(mapping=read_mapping(MAPPING_DIRECTORY / f"{name}.toml"))
+    configuration = create_configuration(create_parameters(interval_s=300), case["detectors"])
+    parsed = create_site_parser(source, configuration, NOW).parse_stream(
+        io.BytesIO(text.encode()), "input"
+    )
+    assert not any(quantity == "flow" for _, _, quantity in get_values(parsed))
+
+
+def test_hong_kong_mapping_omits_the_misdated_minute_after_midnight():
+    case = CASES[name := "periods_and_lanes"]
+    text = (PAYLOAD_DIRECTORY / case["files"][0]).read_text().replace(">18:26:", ">00:00:")
+    source = Source(mapping=read_mapping(MAPPING_DIRECTORY / f"{name}.toml"))
+    parser = create_site_parser(source, create_configuration(None, case["detectors"]), NOW)
+    assert not get_values(parser.parse_stream(io.BytesIO(text.encode()), "input"))

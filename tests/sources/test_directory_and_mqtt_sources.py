@@ -14,6 +14,7 @@ from tests.support import datex
 from tests.support.cluster import wait_until
 from tests.support.feed_servers import needs_mosquitto, run_broker
 from tests.support.readings import START, create_block
+from tests.support.tables import create_workbook
 
 
 def format_csv(flow, minute=0):
@@ -170,3 +171,27 @@ def test_burst_is_acknowledged_unparsed_and_shares_writes(site, tmp_path, monkey
         site.wait_for_flows(expected | ({(0, "a"): 9} if len(last_rows) == 1 else {}))
     site.run_polls(lambda poll: "source_unreachable" in list_codes(poll))
     assert not any("queued" in name for name in site.service.read_saved_source("feed").documents)
+
+
+@needs_mosquitto
+def test_changed_topic_filter_keeps_the_queue_and_ends_the_old_filter(site, tmp_path):
+    with run_broker(tmp_path) as broker:
+        site.start_source(mqtt=broker.url.replace("#", "loops"))
+        site.run_poll()
+        site.start_source(mqtt=broker.url.replace("#", "new"))  # it connects at the next poll
+        broker.publish_messages(format_csv(1))
+        site.wait_for_flows({(0, "a"): 1})
+        for minute, topic in enumerate(["new", "loops", "new"], 1):
+            site.run_poll()
+            broker.publish_messages(format_csv(1, minute), topic=f"traffic/{topic}")
+        site.wait_for_flows({(3, "a"): 1})
+    assert site.get_flows() == {(0, "a"): 1, (1, "a"): 1, (3, "a"): 1}
+
+
+def test_rows_of_a_workbook_reach_the_period_guard(site, tmp_path):
+    (directory := tmp_path / "in").mkdir()
+    rows = [["timestamp", "detector_id", "flow"], ["2024-03-14T08:00:00Z", "a", 5]]
+    (directory / "a.xlsx").write_bytes(create_workbook({"flows": rows}))
+    site.start_source(directory=str(directory))
+    (result,) = site.run_polls(lambda poll: poll.results).results
+    assert [rows.tolist() for rows in result.posted_rows.unstated] == [[[0], [START]]]

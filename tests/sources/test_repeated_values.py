@@ -210,3 +210,11 @@ def test_one_revised_part_revises_a_corrected_or_deleted_reading(store, monkeypa
     store.apply_operation(plan_post(EMPTY_BLOCK, [part]))
     pull_part(30, 7, "abc")
     assert get_flows(store) == {(0, "a"): 11, (0, "b"): 11, (0, "c"): 12, (0, "d"): 12}
+
+
+def test_undo_of_a_revision_keeps_the_new_readings_of_its_poll(store):
+    pull_block(store, create_block([0], flow=4))
+    result, planner = pull_block(store, create_block([0, 1], flow=5)), ChangePlanner(store, 2)
+    operations = planner.plan_reversal(planner.find_change(result.change_id), True)
+    run_operations(store.apply_operation, operations)
+    assert get_flows(store) == {(0, "a"): 4, (1, "a"): 5}

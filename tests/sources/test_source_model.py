@@ -100,7 +100,8 @@ def test_store_equals_the_model(site, tmp_path, wall_clock, monkeypatch, run_fee
     def pause_trainer():
         """Its successor stores a revision, and it then resumes with what it has parsed."""
         while not (poll := site.run_poll(is_stored=False)).results:
-            pass
+            if message := site.create_message(poll):
+                site.store_message(message)
         message = site.create_message(poll)
         restart_source()
         publish_and_wait([create_document()])

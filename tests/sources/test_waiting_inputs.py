@@ -3,6 +3,7 @@
 import os
 import threading
 import time
+from email.utils import formatdate
 
 import pytest
 
@@ -162,3 +163,17 @@ def test_login_of_the_broker_is_not_sent_to_the_table_host(site, tmp_path):
         )
         assert not site.run_poll().errors
     assert [request.headers["Authorization"] for request in feed.requests] == [None]
+
+
+@pytest.mark.parametrize("is_clock_behind", [True, False])
+def test_future_rows_of_a_reply_are_kept_if_its_date_is_after_them(
+    site, wall_clock, is_clock_behind
+):
+    wall_clock.now, minutes = START - 600, iter(range(100))
+    date = formatdate(START + 600 if is_clock_behind else wall_clock.now, usegmt=True)
+    with run_feed_server(lambda _: format_reply(format_csv(5, next(minutes)), Date=date)) as feed:
+        site.start_source(url=feed.url)
+        site.run_poll()
+        wall_clock.now = START + 600
+        site.wait_for_flows({(2, "a"): 5})
+    assert ((0, "a") in site.get_flows()) == is_clock_behind

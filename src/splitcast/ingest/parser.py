@@ -182,10 +182,13 @@ class ReadingsParser:
                 samples = samples[samples["period_s"] != REJECTED]
                 stated_count = np.count_nonzero(samples["period_s"])
             returns_parts = max_cell_count and (stated_period_s or stated_count == len(samples))
-            posted = lanes.restore_detectors(samples) if lanes and max_cell_count else samples
-            if max_cell_count and not stated_period_s:
+            is_guarded = max_cell_count or (
+                context.is_pulled and (stated_period_s or period_s == interval_s)
+            )
+            posted = lanes.restore_detectors(samples) if lanes and is_guarded else samples
+            if is_guarded and not stated_period_s:
                 result.posted_rows.add_unstated(posted, interval_s, sample_set.is_end_time)
-            if max_cell_count and (stated_period_s or stated_count):
+            if is_guarded and (stated_period_s or stated_count):
                 is_stated = samples["period_s"] >= (not stated_period_s)
                 result.posted_rows.stated_detectors.append(posted["detector"][is_stated])
             samples["period_s"] = np.where(samples["period_s"], samples["period_s"], period_s)

@@ -209,7 +209,7 @@ class DocumentReader:
     def _create_limited_parser(self, max_cell_count: int | None) -> ReadingsParser:
         source, configuration = self.task.source, self.task.configuration
         parser = create_site_parser(source, configuration, time.time(), max_cell_count)
-        parser.context = replace(parser.context, keeps_unmatched_records=True)
+        parser.context = replace(parser.context, is_pulled=True)
         parser.has_store = True
         return parser
 

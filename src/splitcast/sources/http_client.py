@@ -64,6 +64,12 @@ class Download(NamedTuple):
         }
         return Validators(self.response.url, conditions) if conditions and self.is_framed else None
 
+    def get_server_time(self) -> float:
+        """Return the Unix time of the Date header, or 0."""
+        with suppress(ValueError, OverflowError):
+            return parsedate_to_datetime(self.response.headers.get("Date", "")).timestamp()
+        return 0
+
     def find_next_link(self) -> str:
         return find_next_link(self.response.headers.get("Link", ""))
 

@@ -62,7 +62,7 @@ class PageFetcher:
         )
         self._runner = asyncio.Runner(loop_factory=asyncio.new_event_loop)
         self._empty_page_count, self._is_page_promised = 0, False
-        self.request_count = 0
+        self.request_count, self.server_time = 0, 0.0
         self.validators: Validators | None = None  # after `fetch_all_pages`
 
     @property
@@ -115,6 +115,7 @@ class PageFetcher:
         except OSError as error:
             message = f"cannot buffer {self._name} in TMPDIR: {error.strerror}"
             raise SourceError("source_failed", message) from None
+        self.server_time = download.get_server_time() if download else 0
         self._url = self._find_next_url(download) if download else None
         return download
 

@@ -1,8 +1,12 @@
 """Polls a URL on its schedule. Between two polls, it stores what is held or missing."""
 
+import gzip
+import io
 import math
+import shutil
 import time
 from contextlib import ExitStack, closing
+from typing import IO
 
 from splitcast.sources.catch_up import CatchUp
 from splitcast.sources.documents import DocumentReader
@@ -17,6 +21,7 @@ from splitcast.storage.readings.source_state import SavedSource
 MIN_RETRY_DELAY_S = 2.0
 # A page that follows a full first one does not change the validators of that one.
 MAX_VALIDATOR_AGE_S = 600.0
+MAX_CLOCK_LAG_S = 30.0  # a row is published after its end, so a smaller lag rejects none
 MAX_LIVE_BACKLOG_READING_COUNT = 200_000  # a larger backlog would delay the live readings
 
 
@@ -76,6 +81,9 @@ class UrlPuller:
             fetcher = PageFetcher(reader, since, now, must_be_complete=has_backlog)
             with ExitStack() as files, closing(fetcher):
                 pages = fetcher.fetch_all_pages(self._validators, files)
+                content = (
+                    None if self._has_history else _read_early_reply(pages, fetcher.server_time)
+                )
                 poll.results = reader.parse_documents(pages, REPLY) if pages else []
         except SourceError as error:
             self._observe_failure(error, now - position)
@@ -87,6 +95,9 @@ class UrlPuller:
         if self._has_history:
             self._catch_up.record_live_poll(poll, start)
         self._error, self._retry_delay_s, self._skips_backlog = None, MIN_RETRY_DELAY_S, False
+        if content and wait and wait.valid_time <= fetcher.server_time:
+            self._held.hold_document(poll, wait, content)
+            return poll
         return self._hold_records(poll)
 
     def _observe_failure(self, error: SourceError, backlog_s: int) -> None:
@@ -109,7 +120,7 @@ class UrlPuller:
         return reading_count > MAX_LIVE_BACKLOG_READING_COUNT
 
     def _hold_records(self, poll: Poll) -> Poll:
-        """Future rows are not held, since the next reply has them again, or their revision."""
+        """Future rows are not held. They may be placeholders, which a later reply replaces."""
         if wait := self._reader.find_wait(poll.results):
             self._held.hold_document(poll, wait._replace(valid_time=math.inf))
         return poll
@@ -123,3 +134,15 @@ class UrlPuller:
         poll.errors += filter(None, [self._error])
         poll.idle_s = max(self._due_time - time.monotonic(), 0)
         return poll
+
+
+def _read_early_reply(pages: list[IO[bytes]], server_time: float) -> bytes | None:
+    """Return a reply of one page, gzipped, if its Date shows that this host's clock is behind."""
+    if len(pages) != 1 or server_time < time.time() + MAX_CLOCK_LAG_S:
+        return None
+    with gzip.GzipFile(
+        fileobj=(buffer := io.BytesIO()), mode="wb", compresslevel=1, mtime=0
+    ) as file:
+        shutil.copyfileobj(pages[0], file)
+    pages[0].seek(0)
+    return buffer.getvalue()

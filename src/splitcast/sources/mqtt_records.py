@@ -1,4 +1,4 @@
-"""What an MQTT source saves in the reading store about the messages that it has acknowledged."""
+"""What an MQTT source saves in the reading store about its session and its messages."""
 
 from collections import deque
 from typing import NamedTuple
@@ -6,11 +6,31 @@ from typing import NamedTuple
 import xxhash
 from msgspec import msgpack
 
+from splitcast.sources.messages import SourceTask
 from splitcast.sources.polls import Poll
 
+IDENTITY_NAME = "session"
 RECEIPTS_PREFIX, RECEIPTS_DOCUMENT_COUNT = "receipts/", 64
 QUEUE_PREFIX, MAX_QUEUE_BYTES = "queued/", 32_000_000
 MAX_SLICE_MESSAGE_COUNT, MAX_SLICE_BYTES = 2000, 1_000_000
+
+
+class SessionIdentity(NamedTuple):
+    """A changed topic filter keeps the client id, and so the broker's queue."""
+
+    client_id: str
+    topics: list[str]  # all filters that the session may have
+
+
+def find_session_identity(task: SourceTask, documents: dict[str, bytes]) -> SessionIdentity:
+    assert task.source.pull
+    configuration, topic = task.configuration, task.source.pull.get_topic()
+    if content := documents.get(IDENTITY_NAME):
+        saved = msgpack.decode(content, type=SessionIdentity)
+        return saved._replace(topics=sorted({*saved.topics, topic}))
+    key = configuration.manifest.parameters.region_id, configuration.site_id, task.name, topic
+    digest = xxhash.xxh64_hexdigest(repr(key).encode())
+    return SessionIdentity(f"splitcast{digest[:14]}", [topic])  # at most 23 bytes
 
 
 class Message(NamedTuple):

@@ -7,12 +7,19 @@ from contextlib import closing
 from dataclasses import dataclass
 from itertools import groupby
 
+from msgspec import msgpack
 from paho.mqtt.client import MQTTMessage
 
 from splitcast.ingest.samples.report import ParsedReadings
 from splitcast.sources.documents import DocumentReader, Wait
 from splitcast.sources.held_documents import HeldDocuments
-from splitcast.sources.mqtt_records import Message, MessageQueue, Receipts
+from splitcast.sources.mqtt_records import (
+    IDENTITY_NAME,
+    Message,
+    MessageQueue,
+    Receipts,
+    find_session_identity,
+)
 from splitcast.sources.mqtt_subscription import Subscription
 from splitcast.sources.polls import Poll, Polls, SourceClock, SourceError
 from splitcast.sources.table_refresh import TableRefresher
@@ -47,6 +54,8 @@ class MqttPuller:
         self._held = HeldDocuments(reader, saved.documents)
         self._clock = SourceClock(saved.state.source_time)
         self._receipts, self._queue = Receipts(saved.documents), MessageQueue(saved.documents)
+        self._identity = None if is_dry_run else find_session_identity(reader.task, saved.documents)
+        self._saved_identity = saved.documents.get(IDENTITY_NAME)
         self._failure: tuple[float, SourceError] | None = None  # with the end of its report
         self._window_size = 0  # of the largest batch
         # The monotonic times at which the broker and the queue last had no backlog
@@ -59,7 +68,7 @@ class MqttPuller:
             start_time = time.monotonic()
             try:
                 self._table.refresh_table()
-                with closing(Subscription(self._reader.task, self._is_dry_run)) as subscription:
+                with closing(Subscription(self._reader.settings, self._identity)) as subscription:
                     subscription.subscribe_topic()
                     while True:
                         yield from map(self._complete_poll, self._iterate_batch(subscription))
@@ -187,6 +196,13 @@ class MqttPuller:
         return poll
 
     def _complete_poll(self, poll: Poll) -> Poll:
+        # A filter that the broker has refused is not saved, since it may refuse to remove it too.
+        if (
+            self._identity
+            and not poll.errors
+            and (content := msgpack.encode(self._identity)) != self._saved_identity
+        ):
+            poll.documents[IDENTITY_NAME] = self._saved_identity = content
         if self._failure and self._failure[0] > time.monotonic():
             poll.errors.append(self._failure[1])
         poll.errors += [*self._table.errors, *self._held.list_errors()]

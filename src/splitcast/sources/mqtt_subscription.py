@@ -7,13 +7,13 @@ from collections import deque
 from typing import Any
 from urllib.parse import urlsplit
 
-import xxhash
 from paho.mqtt import client as mqtt
 from paho.mqtt.enums import CallbackAPIVersion
 from paho.mqtt.reasoncodes import ReasonCode
 
+from splitcast.ingest.samples.pull_settings import PullSettings
 from splitcast.sources.credentials import Credentials
-from splitcast.sources.messages import SourceTask
+from splitcast.sources.mqtt_records import SessionIdentity
 from splitcast.sources.polls import SourceError
 
 DEFAULT_PORTS = {"mqtt": 1883, "mqtts": 8883}
@@ -30,22 +30,21 @@ class Subscription:
     unacknowledged ones again.
     """
 
-    def __init__(self, task: SourceTask, is_dry_run: bool) -> None:
-        settings = task.source.pull
-        assert settings
+    def __init__(self, settings: PullSettings, identity: SessionIdentity | None) -> None:
+        """Without `identity`, it has a temporary session of its own."""
+        self._former_topics = (
+            [x for x in identity.topics if x != settings.get_topic()] if identity else []
+        )
         self._settings, self._address = settings, urlsplit(settings.mqtt or "")
         self._condition = threading.Condition()  # for the fields below
         self._messages: deque[mqtt.MQTTMessage] = deque()
         self._queued_bytes, self._is_closed = 0, False
         self._reason_codes: list[ReasonCode] = []  # of the connection, then of the subscription
         self._thread: threading.Thread | None = None
-        configuration = task.configuration
-        identity = configuration.manifest.parameters.region_id, configuration.site_id, task.name
-        digest = xxhash.xxh64_hexdigest(repr((*identity, settings.get_topic())).encode())
         self._client = client = mqtt.Client(
             CallbackAPIVersion.VERSION2,
-            f"splitcast{secrets.token_hex(7) if is_dry_run else digest[:14]}",  # at most 23 bytes
-            clean_session=is_dry_run,
+            identity.client_id if identity else f"splitcast{secrets.token_hex(7)}",
+            clean_session=identity is None,
             reconnect_on_failure=False,
             manual_ack=True,
         )
@@ -66,6 +65,8 @@ class Subscription:
             port = address.port or DEFAULT_PORTS[address.scheme]
             client.connect(address.hostname or "", port, KEEPALIVE_S)
             client.subscribe(settings.get_topic(), qos=1)
+            if self._former_topics:
+                client.unsubscribe(self._former_topics)
         except OSError as error:
             message = f"cannot connect to {address.hostname!r}: {error}"
             raise SourceError("source_unreachable", message) from None

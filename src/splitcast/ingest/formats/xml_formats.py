@@ -73,7 +73,7 @@ def _iterate_records(
             elif name == "interval":
                 start = start or _parse_start(source, context.description.start, parser)
                 yield _parse_sumo_interval(element, start, error_codes)
-            elif table or context.keeps_unmatched_records:
+            elif table or context.is_pulled:
                 yield _parse_own_site(element, table, sample_set, error_codes)
             else:
                 raise InputError(
@@ -82,7 +82,7 @@ def _iterate_records(
                     "--table-url, or use a mapping"
                 )
         except (ValueError, OverflowError) as error:
-            if context.keeps_unmatched_records and isinstance(error, TableMismatchError):
+            if context.is_pulled and isinstance(error, TableMismatchError):
                 sample_set.findings.unmatched_records.append(encode_record(element))
             yield Record(error=str(error))
 

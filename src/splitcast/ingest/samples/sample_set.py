@@ -54,7 +54,7 @@ class ReadContext:
     source: str = ""  # the name of the input, for messages
     decimal_marks: frozenset[str] = frozenset(".,")  # those that the input's cells can prove
     is_quantity_default: bool = False  # description.quantity is the region's target, not an option
-    keeps_unmatched_records: bool = False  # in Findings, until a later site table describes them
+    is_pulled: bool = False  # a record that does not fit the site table can then wait for another
 
 
 class _Run(NamedTuple):

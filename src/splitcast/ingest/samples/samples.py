@@ -81,7 +81,7 @@ class Findings:
     number_errors: dict[tuple[int, Quantity], str] = field(default_factory=dict)  # by row
     subdivision_column: str | None = None  # such as lane, if a detector has several values in it
     first_future_time: float = np.inf  # of the rows that were rejected as `future`
-    # The XML of the DATEX II records that do not fit the site table, with keeps_unmatched_records
+    # The XML of the DATEX II records that do not fit the site table, if the input is pulled
     unmatched_records: list[bytes] = field(default_factory=list)
 
     def reject_samples(

@@ -74,11 +74,16 @@ class _Difference(NamedTuple):
 def select_changed_values(
     records: Records, pull: Pull, contents: Iterable[ReadingParts]
 ) -> list[ReadingParts]:
-    """Return the values of `contents` that a StorePulledReadings would record now."""
-    differences = _find_differences(
-        records, pull, read_source_state(records, pull.source), contents
-    )
-    return [ReadingParts(item.key.period_s, item.cells.get_block()) for item in differences]
+    """Return the values of `contents` that a StorePulledReadings would record now.
+
+    Revisions are apart from first values, so that the undo of a revision removes no new reading.
+    """
+    state = read_source_state(records, pull.source)
+    return [
+        ReadingParts(item.key.period_s, chunk.get_block())
+        for item in _find_differences(records, pull, state, contents)
+        for chunk in _split_revisions(item)
+    ]
 
 
 def record_pulled_values(records: Records, operation: StorePulledReadings) -> StorePulledReadings:
@@ -127,6 +132,22 @@ def restore_pulled_values(records: Records, operation: RestorePulledValues) -> N
         differences = (x._replace(cells=set_stamp(x.cells, operation.source_time)) for x in gaps)
     for item in differences:
         _write_difference(records, item)
+
+
+def _split_revisions(item: _Difference) -> list[Chunk]:
+    """Return the cells that revise a recorded value, and then the others."""
+    recorded, changed = item.recorded, item.changed
+    if not (
+        recorded and changed and recorded.get_last_timestamp() >= changed.get_first_timestamp()
+    ):
+        return [item.cells]
+    new = decode_chunk(item.cells)
+    old = decode_chunk(recorded).align_cells(new)
+    masks = {x: np.abs(values - old.get_values(x)) > 0 for x, values in new.values.items()}
+    groups = masks, {quantity: ~mask for quantity, mask in masks.items()}
+    return [
+        x for each in groups if (x := encode_chunk(new.select_cells(each).remove_empty_columns()))
+    ]
 
 
 def _write_difference(records: Records, item: _Difference) -> None:

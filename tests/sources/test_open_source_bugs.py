@@ -1,0 +1,37 @@
+"""The open bugs of pulled sources, which docs/known-issues.md lists."""
+
+import pytest
+
+from tests.sources.test_directory_and_mqtt_sources import format_csv
+from tests.sources.test_http_source import create_mapping
+from tests.sources.test_split_lanes import format_lanes
+from tests.support.feed_servers import format_reply, needs_mosquitto, run_broker, run_feed_server
+
+
+@needs_mosquitto
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="PS25: a retained message has no known age"
+)
+def test_retained_revision_is_stored_after_the_broker_has_lost_the_session(site, tmp_path):
+    with run_broker(tmp_path) as broker:
+        site.start_source(mqtt=broker.url)
+        site.run_poll()
+        broker.publish_messages(format_csv(10), retain=True)
+        site.wait_for_flows({(0, "a"): 10})
+    with run_broker(tmp_path) as broker:
+        broker.publish_messages(format_csv(11) + format_csv(1, 1).partition("\n")[2], retain=True)
+        site.start_source(mqtt=broker.url)
+        site.wait_for_flows({(1, "a"): 1})
+    assert site.get_flows()[0, "a"] == 11
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason='KJ19: lane_count = "all" knows only one input'
+)
+def test_reply_that_omits_a_lane_gives_no_partial_sum(site):
+    replies = iter([format_lanes([0, 1]), format_lanes([0], 1)])
+    with run_feed_server(lambda _: format_reply(next(replies))) as feed:
+        site.start_source(create_mapping(lane="lane", lane_count="all"), url=feed.url)
+        for _ in range(2):
+            site.run_poll()
+    assert site.get_flows() == {(0, "a"): 3}
