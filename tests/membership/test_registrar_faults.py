@@ -73,7 +73,8 @@ def test_waiting_links_follow_qualified_ids(chain):
     assert {("d/d5", "e0"), ("d/d4", "f0")} <= list_links()
 
 
-def test_restored_registrar_revokes_and_readmits_nobody(chain):
+@pytest.mark.parametrize("keeps_published", [True, False])
+def test_restored_registrar_revokes_and_readmits_nobody(chain, keeps_published):
     chain.back_up_registrar("copy")
     for port in (1, 2, 3):
         invoke(f"site update a --advertise-port {port}")
@@ -81,7 +82,7 @@ def test_restored_registrar_revokes_and_readmits_nobody(chain):
     refresh_sites("b")
     file_path = Path("public", get_site_file_name("b"))
     superseded_file = file_path.read_bytes()
-    chain.restore_registrar("copy")
+    chain.restore_registrar("copy", keeps_published)
     chain.change_manifest("revoke a")
     assert refresh_sites("b") == []
     assert get_peer_ids("b") == set()
@@ -89,7 +90,9 @@ def test_restored_registrar_revokes_and_readmits_nobody(chain):
     assert refresh_sites("b") == ["manifest_refused"]
     for port in range(1, 6):
         invoke(f"site update c --advertise-port {port}")
-    assert refresh_sites("b") == [] and get_peer_ids("b") == set()
+    for option in ("", "--finish"):  # a new key does not help either
+        invoke(f"site rotate-certificate c {option}")
+        assert refresh_sites("b") == [] and get_peer_ids("b") == set()
     invoke("site approve b --yes")
     assert get_peer_ids("b") == {"c"}
 

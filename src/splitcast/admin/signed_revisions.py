@@ -12,11 +12,11 @@ from msgspec.structs import replace
 from splitcast.admin.site_directory import adopt_listed_key, is_rotation_pending, update_card
 from splitcast.errors import InputError
 from splitcast.region.certificates import read_certificate
-from splitcast.region.fingerprints import compute_fingerprint
 from splitcast.region.manifest import (
     Manifest,
     compute_manifest_digest,
-    list_neighbor_fingerprints,
+    list_withdrawals,
+    map_neighbor_fingerprints,
     matches_manifest_digest,
 )
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest, validate_manifest
@@ -50,8 +50,7 @@ class VerifiedRevision(NamedTuple):
     excerpt: Manifest | None  # None if the site was removed
     subscription: Subscription  # with the file's revision and keys
     file_digest: str
-    # Certificates that an earlier file has withdrawn, and whose withdrawal this one does not know.
-    revived_fingerprints: set[str]
+    lost_withdrawals: set[str]  # the keys of earlier files' `withdrawal_times` that this one lacks
 
 
 def verify_revision(files: Path, data: bytes, subscription: Subscription) -> VerifiedRevision:
@@ -80,7 +79,7 @@ def verify_revision(files: Path, data: bytes, subscription: Subscription) -> Ver
     previous = read_subscription(files)
     # A thief of the maintainer's key can sign any revision number, so a new --trust resets it.
     has_new_trust = previous and previous.maintainer_fingerprint not in fingerprints
-    withdrawn: set[str] = set()
+    withdrawals = []
     if (files / MANIFEST_FILE).exists() and not has_new_trust:
         joined = read_manifest(files / MANIFEST_FILE)
         if max(content.revision, maximum.revision) < joined.revision:  # a file joined by hand
@@ -90,12 +89,11 @@ def verify_revision(files: Path, data: bytes, subscription: Subscription) -> Ver
                     f"{joined.revision}"
                 )
             excerpt = joined
-        withdrawn = list_neighbor_fingerprints(joined, site_id)
-    listed = list_neighbor_fingerprints(excerpt, site_id)
+        withdrawals = list_withdrawals(joined, excerpt, site_id)
     known_times, stated_times = subscription.withdrawal_times, content.withdrawal_times
-    withdrawal_times = dict.fromkeys(sorted(withdrawn - listed), content.signed_at) | known_times
+    withdrawal_times = dict.fromkeys(withdrawals, content.signed_at) | known_times
     withdrawal_times |= {key: max(x, known_times.get(key, 0)) for key, x in stated_times.items()}
-    revived = {key for key in listed if withdrawal_times.get(key, 0) > stated_times.get(key, 0)}
+    lost = {key for key, x in withdrawal_times.items() if x > stated_times.get(key, 0)}
     subscription = replace(
         subscription,
         maintainer_fingerprint=fingerprints[-1],
@@ -111,7 +109,7 @@ def verify_revision(files: Path, data: bytes, subscription: Subscription) -> Ver
         max_signed_at=max(maximum.signed_at, content.signed_at),
         withdrawal_times=withdrawal_times,
     )
-    return VerifiedRevision(excerpt, subscription, hashlib.sha256(data).hexdigest(), revived)
+    return VerifiedRevision(excerpt, subscription, hashlib.sha256(data).hexdigest(), lost)
 
 
 def review_revision(files: Path, revision: VerifiedRevision) -> tuple[Manifest, set[str]]:
@@ -122,16 +120,14 @@ def review_revision(files: Path, revision: VerifiedRevision) -> tuple[Manifest, 
     assert revision.excerpt
     adopt_listed_key(files, revision.excerpt)
     excerpt, settings = review_manifest(files, revision.excerpt), read_settings(files)
-    consented = set()
-    for neighbor_id in excerpt.sites[settings.site_id].neighbors:
-        neighbor = excerpt.sites[neighbor_id]
-        listed = set(map(compute_fingerprint, neighbor.certificates))
-        if revision.subscription.accept_neighbors and neighbor_id not in settings.blocked_neighbors:
-            consented |= listed
-        else:
+    consented, excluded_ids = set(), revision.lost_withdrawals.union(settings.blocked_neighbors)
+    for neighbor_id, listed in map_neighbor_fingerprints(excerpt, settings.site_id).items():
+        if not revision.subscription.accept_neighbors or neighbor_id in excluded_ids:
             approved = settings.approved_fingerprints.get(neighbor_id, ())
-            consented |= listed & follow_endorsements(neighbor_id, approved, neighbor.endorsements)
-    return excerpt, consented - revision.revived_fingerprints
+            endorsements = excerpt.sites[neighbor_id].endorsements
+            listed &= follow_endorsements(neighbor_id, approved, endorsements)
+        consented |= listed
+    return excerpt, consented - revision.lost_withdrawals
 
 
 def install_revision(files: Path, revision: VerifiedRevision, approved: Collection[str]) -> None:
@@ -159,7 +155,8 @@ def follow_revision(files: Path, data: bytes) -> InputError | OSError | None:
     try:
         install_revision(files, revision, ())
     except (InputError, OSError) as error:  # raising it would discard a replicated site's edit
-        listed = list_neighbor_fingerprints(revision.excerpt, read_card(files / CARD_FILE).site_id)
+        site_id = read_card(files / CARD_FILE).site_id
+        listed = set().union(*map_neighbor_fingerprints(revision.excerpt, site_id).values())
         restriction = {"is_restricted": True, "listed_fingerprints": tuple(sorted(listed))}
         _save_subscription(files, replace(revision.subscription, file_digest="", **restriction))
         with suppress(InputError, OSError):  # site.toml itself may be the cause

@@ -69,12 +69,25 @@ def get_published_manifest(manifest: Manifest) -> Manifest:
     return manifest.published if isinstance(manifest, LocalManifest) else manifest
 
 
-def list_neighbor_fingerprints(manifest: Manifest | None, site_id: str) -> set[str]:
-    """Return none if there is no `manifest`, or if it does not list `site_id`."""
+def map_neighbor_fingerprints(manifest: Manifest | None, site_id: str) -> dict[str, set[str]]:
+    """Return them by neighbor: none without a `manifest`, or if that does not list `site_id`."""
     if manifest is None or site_id not in manifest.sites:
-        return set()
-    neighbors = (manifest.sites[key] for key in manifest.sites[site_id].neighbors)
-    return {compute_fingerprint(pem) for entry in neighbors for pem in entry.certificates}
+        return {}
+    return {
+        key: set(map(compute_fingerprint, manifest.sites[key].certificates))
+        for key in manifest.sites[site_id].neighbors
+    }
+
+
+def list_withdrawals(
+    previous: Manifest | None, manifest: Manifest | None, site_id: str
+) -> list[str]:
+    """Return the fingerprints that neighbors lose, and the ids of the neighbors that lose all."""
+    listed, withdrawals = map_neighbor_fingerprints(manifest, site_id), []
+    for neighbor_id, fingerprints in map_neighbor_fingerprints(previous, site_id).items():
+        if lost := fingerprints.difference(listed.get(neighbor_id, ())):
+            withdrawals += [*sorted(lost), *[neighbor_id] * (lost == fingerprints)]
+    return withdrawals
 
 
 def compute_manifest_digest(manifest: Manifest) -> str:

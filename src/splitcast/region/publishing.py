@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from splitcast.errors import InputError
 from splitcast.region.downloads import RELAY_MEMBERS_FILE, SITES_DIRECTORY, get_site_file_name
-from splitcast.region.manifest import MANIFEST_VERSION, Manifest, list_neighbor_fingerprints
+from splitcast.region.manifest import MANIFEST_VERSION, Manifest, list_withdrawals
 from splitcast.region.manifest_file import write_manifest
 from splitcast.region.signatures import extract_public_key
 from splitcast.region.signed_files import (
@@ -183,8 +183,8 @@ def list_relay_members(manifest: Manifest) -> dict[str, RelayMember]:
 def _add_withdrawals(previous: SignedContent, content: SignedContent) -> SignedContent:
     if not (isinstance(previous, SiteRevision) and isinstance(content, SiteRevision)):
         return content
-    before, after = (list_neighbor_fingerprints(x.excerpt, x.site_id) for x in (previous, content))
-    added_times = dict.fromkeys(sorted(before - after), content.signed_at)
+    withdrawals = list_withdrawals(previous.excerpt, content.excerpt, content.site_id)
+    added_times = dict.fromkeys(withdrawals, content.signed_at)
     return replace(content, withdrawal_times=previous.withdrawal_times | added_times)
 
 

@@ -45,8 +45,8 @@ class SiteRevision(SignedContent, frozen=True, kw_only=True):
     registrar_url: str = ""
     excerpt: Manifest | None  # None after the site's removal
     removal_revision: Revision = 0
-    # By fingerprint, the `signed_at` of the last file that dropped a neighbor's certificate. If a
-    # file lists that certificate again without this entry, its publisher has lost the removal.
+    # The `signed_at` of the last file that dropped a neighbor's certificate or all of them, by
+    # fingerprint or site_id. A file that lacks such an entry is from a publisher that has lost it.
     withdrawal_times: dict[str, int] = {}
 
 

@@ -232,7 +232,7 @@ def _list_membership_problems(
         certificates = configuration.manifest.sites[neighbor_id].certificates
         fingerprints = " or ".join(map(compute_fingerprint, certificates))
         message = f"neighbor {neighbor_id} with fingerprint {fingerprints} awaits your consent"
-        if any(compute_fingerprint(pem) in subscription.withdrawal_times for pem in certificates):
-            message += "; an earlier revision has removed it, so ask the maintainer why it is back"
+        if neighbor_id in subscription.withdrawal_times:
+            message += "; an earlier revision had removed this neighbor or its key"
         remedy = "compare the fingerprint, and run `splitcast site approve`, or `site block`"
         yield Problem("neighbor_awaiting_consent", "warning", message, remedy, neighbor_id)
