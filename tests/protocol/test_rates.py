@@ -27,5 +27,11 @@ def test_selected_rates_fit_the_refill_and_need_no_larger_budget(budget):
         assert required <= budget + 1 and select_rates(degree, required, 0.5) == rates
 
 
+def test_hub_plans_with_the_larger_headers_of_ipv6():
+    assert select_rates(90, 50_000, 0.5) == EdgeRates(1, 8)
+    assert select_rates(90, 50_000, 0.5, ipv6_share=1.0) == EdgeRates(2, 8)
+    assert compute_required_budget(90, EdgeRates(1, 8), 0.5, ipv6_share=1.0) > 50_000
+
+
 def test_edge_runs_at_the_lower_request_of_its_ends():
     assert combine_rates(EdgeRates(1, 16), EdgeRates(2, 8)) == EdgeRates(2, 16)

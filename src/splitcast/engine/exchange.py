@@ -101,6 +101,7 @@ class NeighborExchange:
         )
         self.unsent_costs: dict[str, int] = {}
         self.rates = EdgeRates()  # that this site asks for
+        self.ipv6_share = 0.0  # of its edges
         self.phase = compute_phase(site_id)  # the fraction of a slot at which a step runs
         self.shares_batches = False  # on any edge
         self.on_discard: Callable[[str, Instant], None] = lambda neighbor_id, now: None
@@ -118,7 +119,11 @@ class NeighborExchange:
         has_new_digest = compute_edge_digest(manifest.parameters) != self.get_edge_digest()
         self._parameters = manifest.parameters
         self.bucket.set_budget(budget_bytes_per_s)
-        self.rates = select_rates(len(slot_digests), budget_bytes_per_s, self.step_period_s)
+        sites, degree = manifest.sites, len(slot_digests)
+        # Either end may dial, at the address of the other.
+        ipv6_count = sum(":" in sites[self.site_id].host + sites[key].host for key in slot_digests)
+        self.ipv6_share = ipv6_count / max(degree, 1)
+        self.rates = select_rates(degree, budget_bytes_per_s, self.step_period_s, self.ipv6_share)
         neighbors, edges, outbox = dict(self.neighbors), self.outbox.edges, self.outbox
         self.recovery.forget_answers(neighbors.keys() - slot_digests)
         for neighbor_id in neighbors.keys() - slot_digests:

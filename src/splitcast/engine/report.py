@@ -91,7 +91,9 @@ def _list_problems(engine: Engine) -> Iterator[Problem]:
         yield Problem("sharing_restricted", "info", message, remedy)
     degree, rates = len(engine.neighbors), engine.exchange.rates
     if rates.batch_interval > MIN_COMPLETE_RATES.batch_interval:
-        budget = compute_required_budget(degree, MIN_COMPLETE_RATES, engine.clock.step_period_s)
+        budget = compute_required_budget(
+            degree, MIN_COMPLETE_RATES, engine.clock.step_period_s, engine.exchange.ipv6_share
+        )
         message = (
             f"the byte budget is too small for {degree} neighbors: each edge trains on one batch "
             f"in {rates.batch_interval} steps, and renews its inputs every {rates.frame_interval}"

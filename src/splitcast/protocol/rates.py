@@ -12,7 +12,12 @@ import itertools
 import math
 
 from splitcast.protocol.batch_schedule import LIVE_CYCLE_COUNT
-from splitcast.protocol.budget import FRAME_OVERHEAD, REFILL_FRACTION
+from splitcast.protocol.budget import (
+    FRAME_OVERHEAD,
+    IPV6_EXTRA_OVERHEAD,
+    REFILL_FRACTION,
+    SEGMENTS_PER_FRAME,
+)
 from splitcast.protocol.codec import HEADER_SIZE, MESSAGE_SIZES
 from splitcast.protocol.messages import EdgeRates, MessageKind
 
@@ -28,15 +33,21 @@ MIN_COMPLETE_RATES = EdgeRates(2, LIVE_CYCLE_COUNT)
 MAX_FRAME_INTERVAL = 255
 
 
-def compute_edge_cost(rates: EdgeRates) -> float:
-    """Return the wire bytes per step of one edge whose live embedding does not change."""
+def compute_edge_cost(rates: EdgeRates, ipv6_share: float = 0.0) -> float:
+    """Return the wire bytes per step of one edge whose live embedding does not change.
+
+    The result is a mean over a site's edges, of which `ipv6_share` use IPv6.
+    """
+    frame_cost = RENEWAL_FRAME_COST + ipv6_share * SEGMENTS_PER_FRAME * IPV6_EXTRA_OVERHEAD
     # A gradient waits at most one step for a regular frame, and otherwise gets its own.
     extra_frame_count = max(1 - 2 / rates.frame_interval, 0)
-    batch_cost = BATCH_COST + extra_frame_count * RENEWAL_FRAME_COST
-    return RENEWAL_FRAME_COST / rates.frame_interval + batch_cost / rates.batch_interval
+    batch_cost = BATCH_COST + extra_frame_count * frame_cost
+    return frame_cost / rates.frame_interval + batch_cost / rates.batch_interval
 
 
-def select_rates(degree: int, budget_bytes_per_s: int, step_period_s: float) -> EdgeRates:
+def select_rates(
+    degree: int, budget_bytes_per_s: int, step_period_s: float, ipv6_share: float = 0.0
+) -> EdgeRates:
     """Return the highest rates at which `degree` edges fit the budget."""
     allowed_bytes = PLANNED_FRACTION * REFILL_FRACTION * budget_bytes_per_s * step_period_s
     reduced = (
@@ -45,7 +56,7 @@ def select_rates(degree: int, budget_bytes_per_s: int, step_period_s: float) -> 
         for interval in (stride, stride + 1)
     )
     for rates in itertools.chain([EdgeRates()], reduced):
-        if degree * compute_edge_cost(rates) <= allowed_bytes:
+        if degree * compute_edge_cost(rates, ipv6_share) <= allowed_bytes:
             break
     return rates
 
@@ -56,7 +67,9 @@ def combine_rates(own: EdgeRates, other: EdgeRates) -> EdgeRates:
     )
 
 
-def compute_required_budget(degree: int, rates: EdgeRates, step_period_s: float) -> int:
+def compute_required_budget(
+    degree: int, rates: EdgeRates, step_period_s: float, ipv6_share: float = 0.0
+) -> int:
     """Return the bytes per second at which `select_rates` gives at least `rates`."""
-    bytes_per_s = degree * compute_edge_cost(rates) / step_period_s
+    bytes_per_s = degree * compute_edge_cost(rates, ipv6_share) / step_period_s
     return math.ceil(bytes_per_s / (PLANNED_FRACTION * REFILL_FRACTION)) + 1

@@ -10,7 +10,7 @@ import time
 from contextlib import suppress
 
 from splitcast.errors import SplitcastError
-from splitcast.protocol.budget import SEGMENT_OVERHEAD, SEGMENTS_PER_FRAME
+from splitcast.protocol.budget import IPV6_EXTRA_OVERHEAD, SEGMENT_OVERHEAD, SEGMENTS_PER_FRAME
 from splitcast.schema.instant import Instant
 from splitcast.system.clocks import read_monotonic
 from splitcast.transport.identity import TlsIdentity
@@ -19,7 +19,6 @@ from splitcast.transport.states import SocketMode
 
 READ_SIZE = 65536
 MAX_HANDSHAKE_BYTES = 16384
-IPV6_EXTRA_OVERHEAD = 20
 # The kernel reports arrival in scheduler ticks. An early estimate would speed up the region clock.
 ARRIVAL_MARGIN_S = 0.05
 # tcpi_rto, unacked, last_data_sent, last_data_recv, last_ack_recv, rtt, bytes_acked, segs_out,
