@@ -154,6 +154,20 @@ def test_live_time_gets_another_value_only_if_enough_members_change(changed_coun
     assert site.encode_time(row - 12) == site.encode_time(row - 13)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="MB4: the live versions of a time are not saved"
+)
+def test_restart_within_an_interval_gives_its_time_no_second_value():
+    site = Site()
+    site.advance_rows(1)
+    before = site.encode_live()
+    site.run_steps()
+    site.flows[site.row - 1, 0] *= 1.3
+    site.start_engine(SavedState(Provenance.SAVED, site.engine.checkpoint))
+    after = site.encode_live()
+    assert np.abs(after - before)[after != 0].max() < 0.03
+
+
 def test_time_that_was_sent_live_before_a_restart_is_not_sent_again():
     site = Site()
     site.advance_rows(1)

@@ -4,6 +4,7 @@ import json
 import shutil
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
@@ -290,6 +291,21 @@ def test_publishing_refuses_to_expose_or_replace_the_key_or_to_go_back():
     Path("region.maintainer-key").unlink()
     with pytest.raises(InputError, match="restore that key"):
         publish_revision()
+
+
+def test_site_returns_from_a_second_directory_of_the_maintainer(region):
+    invoke("site update c --advertise-host c.example.org")
+    change_region("add c/card.toml")
+    publish_revision(directory="second")  # where the unchanged file of a has a higher revision
+    content = FILE_OF_A.read_bytes()
+    shutil.copy(Path("second", get_site_file_name("a")), FILE_OF_A)
+    invoke("site refresh a")
+    FILE_OF_A.write_bytes(content)
+    with mock.patch("splitcast.region.publishing.time") as clock:
+        clock.time.return_value = time.time() + 50 * 86_400
+        publish_revision()
+    invoke("site refresh a")
+    assert read_subscription(Path("a")).expires_at > time.time() + 100 * 86_400
 
 
 def test_first_join_needs_the_right_fingerprint(region):

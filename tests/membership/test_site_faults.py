@@ -2,6 +2,7 @@
 
 import itertools
 import shutil
+import tempfile
 from pathlib import Path
 from unittest import mock
 
@@ -99,6 +100,23 @@ def test_partly_refused_file_does_not_hide_a_later_one(chain):
     chain.change_manifest("remove c")
     assert refresh_membership(Path("b"), seen_files=[(chain.url, refused_file)]) == []
     assert get_peer_ids("b") == {"a"}
+
+
+def test_site_in_a_read_only_directory_applies_a_removal(chain):
+    def create_file(dir, **options):
+        if Path(dir) == Path("b"):
+            raise OSError("Read-only file system")
+        return mkstemp(dir=dir, **options)
+
+    mkstemp, outdated_file = tempfile.mkstemp, Path("public", get_site_file_name("b")).read_bytes()
+    chain.change_manifest("remove c")
+    with mock.patch.object(tempfile, "mkstemp", create_file):
+        assert refresh_sites("b") == ["manifest_refused"]
+        refresh_membership(Path("b"), [chain.url], [(chain.url, outdated_file)])
+    assert get_peer_ids("b") == {"a"}
+    chain.enroll_site("d", invitation_options="--neighbor b")
+    assert refresh_sites("b") == []
+    assert get_peer_ids("b") == {"a", "d"}
 
 
 def load_changes(running):

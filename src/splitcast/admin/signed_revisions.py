@@ -31,6 +31,8 @@ from splitcast.settings.approval import (
 )
 from splitcast.settings.site_configuration import (
     NEXT_IDENTITY_FILE,
+    RESTRICTION_FILE,
+    STATE_DIRECTORY,
     read_settings,
     write_settings,
 )
@@ -38,6 +40,7 @@ from splitcast.settings.subscription import (
     DEFAULT_POLL_INTERVAL_S,
     Subscription,
     compute_card_digest,
+    read_restriction,
     read_subscription,
     write_subscription,
 )
@@ -145,6 +148,8 @@ def install_revision(files: Path, revision: VerifiedRevision, approved: Collecti
         if revision.file_digest != revision.subscription.file_digest:
             subscription = _compare_card(files, excerpt, subscription)
     _save_subscription(files, subscription)
+    if (restricted := read_restriction(files)) and restricted.signed_at <= subscription.signed_at:
+        (files / RESTRICTION_FILE).unlink()
 
 
 def follow_revision(files: Path, data: bytes) -> InputError | OSError | None:
@@ -158,7 +163,7 @@ def follow_revision(files: Path, data: bytes) -> InputError | OSError | None:
         site_id = read_card(files / CARD_FILE).site_id
         listed = set().union(*map_neighbor_fingerprints(revision.excerpt, site_id).values())
         restriction = {"is_restricted": True, "listed_fingerprints": tuple(sorted(listed))}
-        _save_subscription(files, replace(revision.subscription, file_digest="", **restriction))
+        _save_restriction(files, replace(revision.subscription, file_digest="", **restriction))
         with suppress(InputError, OSError):  # site.toml itself may be the cause
             _revoke_unlisted_approvals(files, listed)
         return error
@@ -231,6 +236,16 @@ def _schedule_key_switch(
     delay_s = KEY_SWITCH_POLL_COUNT * max(subscription.poll_interval_s, DEFAULT_POLL_INTERVAL_S)
     switch_time = subscription.key_switch_time or time.time() + delay_s
     return replace(subscription, key_switch_time=switch_time)
+
+
+def _save_restriction(files: Path, subscription: Subscription) -> None:
+    """A site whose directory is read-only still trains, since it can write its state."""
+    if (previous := read_restriction(files)) is None:
+        with suppress(OSError):
+            _save_subscription(files, subscription)
+            return
+    if previous is None or previous.signed_at < subscription.signed_at:
+        write_subscription(files / STATE_DIRECTORY, subscription)
 
 
 def _save_subscription(files: Path, subscription: Subscription) -> None:

@@ -58,6 +58,7 @@ from splitcast.settings.approval import (
 from splitcast.settings.replica_settings import read_replica_settings
 from splitcast.settings.site_configuration import (
     API_CERTIFICATE_FILE,
+    RESTRICTION_FILE,
     SETTINGS_FILE,
     SUBSCRIPTION_FILE,
     get_api_url,
@@ -348,6 +349,7 @@ def join_region(
     def install_files(files: Path) -> None:
         install_manifest(files, _review_newer_manifest(files, manifest), selected)
         update_subscription(files, is_restricted=False, listed_fingerprints=())
+        (files / RESTRICTION_FILE).unlink(missing_ok=True)
         if stop_following:
             (files / SUBSCRIPTION_FILE).unlink(missing_ok=True)
             sync_directory(files)

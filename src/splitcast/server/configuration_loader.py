@@ -28,6 +28,7 @@ from splitcast.settings.routes import read_routes
 from splitcast.settings.site_configuration import (
     LOCAL_SETTINGS,
     REPLICA_FILE,
+    RESTRICTION_FILE,
     ROUTES_FILE,
     SOURCES_FILE,
     SUBSCRIPTION_FILE,
@@ -38,7 +39,7 @@ from splitcast.settings.site_configuration import (
     read_settings,
     select_peers,
 )
-from splitcast.settings.subscription import read_subscription, restrict_peers
+from splitcast.settings.subscription import read_restriction, read_subscription, restrict_peers
 from splitcast.system.caches import DeferredReadError, FileCache, FileRead
 
 MAX_PARSED_BYTES = 64 * 1024  # of one read; the TOML parser holds the GIL for 0.1 ms per KB
@@ -46,6 +47,7 @@ DOCUMENT_FILES: dict[Callable[[Path], object], str] = {
     read_saved_descriptions: SOURCES_FILE,
     read_detector_details: DETAILS_FILE,
     read_subscription: SUBSCRIPTION_FILE,
+    read_restriction: RESTRICTION_FILE,
     read_routes: ROUTES_FILE,
 }
 

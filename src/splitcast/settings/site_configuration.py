@@ -52,6 +52,8 @@ SOURCES_FILE = "sources.toml"
 SUBSCRIPTION_FILE = "membership.toml"
 STATE_DIRECTORY = "state"
 PARAMETERS_FILE = f"{STATE_DIRECTORY}/parameters.toml"  # under which the stores were written
+# The restricted subscription of a site that cannot write its own directory.
+RESTRICTION_FILE = f"{STATE_DIRECTORY}/{SUBSCRIPTION_FILE}"
 CONFIGURATION_FILES = (
     SETTINGS_FILE,
     MANIFEST_FILE,
@@ -65,6 +67,7 @@ CONFIGURATION_FILES = (
     SOURCES_FILE,
     DETAILS_FILE,
     SUBSCRIPTION_FILE,
+    RESTRICTION_FILE,
 )
 LOCAL_SETTINGS = ("peer_host", "peer_port", "api_host", "api_port", "https")  # of each replica
 TOKEN_SETTINGS = ("read_tokens", "write_tokens", "operator_tokens")

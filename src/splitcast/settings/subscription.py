@@ -14,7 +14,11 @@ from splitcast.region.fingerprints import compute_fingerprint
 from splitcast.region.manifest import Manifest
 from splitcast.region.membership import CARD_FILE
 from splitcast.schema.problems import Problem
-from splitcast.settings.site_configuration import SUBSCRIPTION_FILE, SiteConfiguration
+from splitcast.settings.site_configuration import (
+    STATE_DIRECTORY,
+    SUBSCRIPTION_FILE,
+    SiteConfiguration,
+)
 from splitcast.system.files import PRIVATE_MODE, read_toml, write_toml
 
 SUBSCRIPTION_VERSION = 2
@@ -100,6 +104,11 @@ def read_subscription(directory: Path) -> Subscription | None:
     return read_toml(path, Subscription, SUBSCRIPTION_VERSION) if path.exists() else None
 
 
+def read_restriction(directory: Path) -> Subscription | None:
+    """Return the content of RESTRICTION_FILE."""
+    return read_subscription(directory / STATE_DIRECTORY)
+
+
 def get_subscription(configuration: SiteConfiguration) -> Subscription | None:
     """Return the last valid content of the file that a running site has loaded."""
     subscription: Subscription | None = configuration.documents.get(read_subscription)
@@ -120,7 +129,7 @@ def update_subscription(directory: Path, **changes: object) -> None:
 
 def restrict_peers(configuration: SiteConfiguration) -> SiteConfiguration:
     """Apply the removals of a revision, which site.toml may lack if it is invalid or read-only."""
-    subscription = get_subscription(configuration)
+    subscription = configuration.documents.get(read_restriction) or get_subscription(configuration)
     if not (subscription and subscription.is_restricted):
         return configuration
     peers, listed = {}, subscription.listed_fingerprints
