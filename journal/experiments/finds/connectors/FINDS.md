@@ -2,7 +2,7 @@
 
 The finder is the independent tester `connectors`, a model. Each script runs the unchanged programs, exits with 1 while its bug shows, and passes with `--control`.
 Each case showed in at least 2 of 2 runs, and each control passed. Paths of code are relative to `src/splitcast/`, and the causes come from reading.
-The notes in `journal/bugs/` have the present states.
+With the fix b87e76e8, every case passes but that of QB13. The notes in `journal/bugs/` have the present states.
 
 ## QB1. An import of one file per period stores 5-minute totals as one minute's count
 
@@ -134,6 +134,7 @@ The notes in `journal/bugs/` have the present states.
 
 # Leads
 
+- After b87e76e8, 30 files of two rows each that are 120 s apart are still stored as minutes, although one file of that spacing is refused (QB1). `--source FILE` with `flow_unit`, beside `--mapping`, is still ignored (QB10). These two have no script.
 - In one import, a whole day from 00:05 to 24:00 is read as end times, and the next day's partial file as start times. This was seen once, and follows the rule for single files.
 - A pulled workbook is read like a file, so one with a single time probably bypasses the period guard, as in QB1.
 - A CSV mapping reads the last of two columns with the same label. `time_position = "after"` moves an ISO interval back by one period. Both were seen once.
