@@ -10,4 +10,4 @@ Found by the independent tester `overload`, a model. 160 of 160 requests that we
 
 **Cost.** If a file in the site's directory changes and the disk then refuses reads for over 5 s, every request that needs a token gets 503 until it works again.
 
-**Test.** tests/server/test_publishing.py: `test_slow_reload_refuses_requests_instead_of_accepting_the_previous_tokens` and `test_change_of_the_tokens_during_a_request_leaves_no_cached_head`. SCRIPT
+**Test.** tests/server/test_publishing.py: `test_slow_reload_refuses_requests_instead_of_accepting_the_previous_tokens` and `test_change_of_the_tokens_during_a_request_leaves_no_cached_head`. overload/revoked_token_under_load.py did not show the bug on this processor with its default load. With `BUSY_PROCESS_COUNT=8`, 0.7.0 accepted 80 of 160 requests, and the fix none.
