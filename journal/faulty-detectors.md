@@ -21,4 +21,7 @@ The flag and the site's level depend on each other, and a verdict must not depen
 
 The expiry of a stop is solved in the same way, since it depends on earlier closures.
 
+A fleet's dead loops have usually failed before its first imported reading. Without a reference, their constant was learned as traffic, and the true readings after a repair were masked as an excess:
+9,880 of 717,000 in the case `faulty` on PEMS08. A run of an hour at a detector that has hardly varied is now a fault, which leaves 282.
+
 A new excess does not set the flag, because a wrong unit may reach a site's detectors over some minutes. One that has lasted since an earlier day does.

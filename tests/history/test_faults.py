@@ -187,13 +187,26 @@ def test_confirmation_that_names_a_detector_accepts_its_zeros():
     assert "stuck" not in corridor.advance_to(corridor.end)
 
 
+@pytest.mark.parametrize("kind", ["zero", "constant"])
 @pytest.mark.parametrize("target", ["flow", "speed"])
-def test_detector_that_was_dead_from_its_first_reading_has_no_forecast(target):
+def test_detector_that_was_dead_from_its_first_reading_has_no_forecast(target, kind):
     corridor = Corridor(target=target)
-    corridor.set_failure("zero", slice(3, 5), MONDAY, NOON)
-    assert corridor.advance_to(NOON) == {flag: ["d3", "d4"] for flag in ("stuck", "no_readings")}
+    corridor.set_failure(kind, slice(3, 5), MONDAY, NOON)
+    expected_flags = "stuck", "no_readings", "warming_up"
+    assert corridor.advance_to(NOON) == {flag: ["d3", "d4"] for flag in expected_flags}
     assert np.isnan(corridor.predict_served().values[:, 0]).nonzero()[0].tolist() == [3, 4]
     assert not corridor.advance_to(NOON + HOUR_S).keys() & {"stuck", "no_readings"}
+    means = corridor.history.read_means(corridor.times + INTERVAL_S)[:, 3]
+    assert np.isnan(means[corridor.select_rows(MONDAY, NOON)]).all()
+    assert np.isfinite(means[corridor.select_rows(NOON + INTERVAL_S, corridor.now)]).all()
+
+
+def test_count_that_sticks_on_the_first_day_is_not_learned():
+    corridor = Corridor()
+    corridor.set_failure("constant", 3, MONDAY + 2 * HOUR_S, NOON)
+    assert corridor.advance_to(NOON)["stuck"] == ["d3"]
+    assert np.isfinite(corridor.history.read_means(corridor.times)[:, 3]).sum() <= 24
+    assert "implausible" not in corridor.advance_to(NOON + HOUR_S)
 
 
 @pytest.mark.parametrize("age_s", [2 * HOUR_S, 3 * DAY_S])

@@ -74,6 +74,7 @@ class FeedHealth:
             self._has_only_zeros &= (observed_days >= MIN_ZERO_DAYS) | (readings.target == "speed")
         is_dead = self._has_only_zeros & is_present.any(axis=0) & (observed_days >= MIN_ZERO_DAYS)
         is_dead |= newest == Cause.DEAD
+        faults = screener.state.faults
         stop_ages_s = origin - screener.state.stop_times
         self.may_be_closed: Booleans = is_stopped & (stop_ages_s < UNDECIDED_ZEROS_S)
         # [D] Speeds of 0 that may be a failure or a closure: the first ones, and those of an event.
@@ -100,7 +101,9 @@ class FeedHealth:
             "undecided": self.may_be_closed | self.may_be_too_high,
             "closed": is_closed,
             "warming_up": observed_days < min(WARM_UP_DAYS, readings.window_days / 2),
-            "no_readings": (observed_days == 0) | self._has_only_zeros,
+            "no_readings": (observed_days == 0)
+            | self._has_only_zeros
+            | (faults.is_faulty & ~faults.has_varied),
         }
         if screener.speed_causes.read_rows(run_rows[-hour_rows:]).any():
             speed_causes, has_speed = readings.read_speed_causes(run_rows[-hour_rows:])

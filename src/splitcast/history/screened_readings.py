@@ -8,6 +8,7 @@ import numpy as np
 from splitcast.history.periods import Period, find_newest_starts, find_period_starts, mark_periods
 from splitcast.history.ring import MISSING_CODE, NO_ROW, Ring
 from splitcast.history.screening.causes import CAUSE_NAMES, FIRST_SUSPECT, Cause, Causes
+from splitcast.history.screening.faults import count_run_rows
 from splitcast.history.screening.rules import ERROR_CODES
 from splitcast.history.screening.screener import BLOCK_SIZE, Screener
 from splitcast.history.screening.shifts import LevelState, Shift
@@ -43,7 +44,7 @@ class ScreenedReadings:
         self._rows_per_day = DAY_S // grid.interval_s
         self.window_days = parameters.history_days
         self.window_rows = parameters.history_days * self._rows_per_day
-        self._run_rows = max(6, HOUR_S // grid.interval_s)
+        self._run_rows = count_run_rows(grid.interval_s)
         # One more day, because screening can resume only at the start of the window's first day.
         capacity = self.window_rows + self._rows_per_day
         self.targets = Ring(capacity, self._width, np.float32, denominator=1)

@@ -111,7 +111,9 @@ def rewind_carryover(carryover: Carryover, day: int, rows_per_day: int) -> Carry
         speed_level=_rewind_level(state.speed_level, row),
         repeat_evidence=np.zeros_like(state.repeat_evidence),
         closed_rows=np.full_like(state.closed_rows, NO_ROW),
-        faults=create_faults(len(state.closed_rows)),
+        faults=create_faults(len(state.closed_rows))._replace(
+            change_counts=state.faults.change_counts
+        ),
     )
     # An envelope that was learned from later days is learned from them again.
     is_relearned = ~is_kept & (state.envelope.learning_starts >= day * DAY_S)

@@ -9,7 +9,18 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from splitcast.history.screening.causes import Cause, Causes
-from splitcast.schema.arrays import Booleans, Floats, Integers, fill_forward, select_columns
+from splitcast.schema.arrays import (
+    Booleans,
+    Floats,
+    Integers,
+    fill_forward,
+    select_columns,
+    sum_runs,
+)
+from splitcast.schema.time_grid import HOUR_S
+
+MIN_CHANGE_COUNT = 4  # for a detector to have varied; a failed one may change its constant
+MIN_STUCK_COUNT = 10  # vehicles; smaller counts repeat by chance
 
 
 class Faults(NamedTuple):
@@ -17,24 +28,38 @@ class Faults(NamedTuple):
 
     is_faulty: Booleans
     closed_times: Integers  # Unix seconds of the last row in which its road was closed
+    change_counts: Integers  # between its readings, up to MIN_CHANGE_COUNT
+    run_lengths: Integers  # the readings in its ongoing run of one value
     # The others are of speeds beside another target.
     is_speed_stuck: Booleans
     last_speeds: Floats
     speed_run_lengths: Integers  # the readings in the ongoing run of last_speeds
     max_speed_run_lengths: Integers  # of the runs that have ended
 
+    @property
+    def has_varied(self) -> Booleans:
+        return self.change_counts >= MIN_CHANGE_COUNT
+
     def select_columns(self, sources: Integers) -> "Faults":
         """Return the faults of the detectors in the columns `sources`. -1 is a new one."""
         arrays: list[Any] = [select_columns(array, sources, 0) for array in self]
         return Faults(*arrays)
 
-    def clear_columns(self, is_cleared: Booleans) -> "Faults":
-        return self._replace(is_faulty=self.is_faulty & ~is_cleared)
+    def confirm_columns(self, is_confirmed: Booleans) -> "Faults":
+        return self._replace(
+            is_faulty=self.is_faulty & ~is_confirmed,
+            change_counts=np.where(is_confirmed, MIN_CHANGE_COUNT, self.change_counts),
+        )
 
 
 def create_faults(width: int) -> Faults:
     flags, counts = np.zeros(width, np.bool_), np.zeros(width, np.int64)
-    return Faults(flags, counts, flags, np.zeros(width, np.float32), counts, counts)
+    return Faults(flags, counts, counts, counts, flags, np.zeros(width, np.float32), counts, counts)
+
+
+def count_run_rows(interval_s: int) -> int:
+    """Return the rows before the proof of a run that forecasts and labels omit too."""
+    return max(6, HOUR_S // interval_s)
 
 
 def extend_faults(is_proven: Booleans, is_continued: Booleans, initial: Booleans) -> Booleans:
@@ -42,6 +67,31 @@ def extend_faults(is_proven: Booleans, is_continued: Booleans, initial: Booleans
     if not is_proven.any() and not initial.any():
         return np.zeros((1 + len(is_proven), len(initial)), np.bool_)
     return fill_forward(is_proven, is_proven | ~is_continued, initial)
+
+
+def find_initial_faults(
+    values: Floats, previous: Floats, is_unknown: Booleans, faults: Faults, max_length: int
+) -> tuple[Booleans, Faults]:
+    """Return the runs of over max_length readings that no reference can prove, and the new faults.
+
+    Such a run would be learned as traffic. It is a fault if its detector has hardly ever varied, or
+    if it repeats a large count where is_unknown [D]. That does not apply to a steady feed, in which
+    most detectors have not varied. previous holds the last reading before each row.
+    """
+    is_change = np.abs(values - previous) > 0
+    lengths = sum_runs((values >= 0).astype(np.int64), is_change, faults.run_lengths)
+    counts = faults.change_counts[None]
+    if counts.min() < MIN_CHANGE_COUNT:
+        counts = np.minimum(counts + is_change.cumsum(axis=0), MIN_CHANGE_COUNT)
+    is_fault = lengths > max_length
+    if is_fault.any():
+        has_varied = counts >= MIN_CHANGE_COUNT
+        is_measured = has_varied.sum(axis=1) > (is_fault & ~has_varied).sum(axis=1)
+        is_large = np.where(values >= 0, values, previous) >= MIN_STUCK_COUNT
+        is_fault &= is_measured[:, None] & (~has_varied | (is_unknown & is_large))
+    return is_fault, faults._replace(
+        change_counts=counts[-1].copy(), run_lengths=lengths[-1].copy()
+    )
 
 
 def mark_run_starts(values: Floats, causes: Causes) -> Causes:

@@ -64,6 +64,8 @@ class DetectorRules:
         )
         self._stopped_limits = np.fmax(reference.low * (STOPPED_FRACTION * tolerances.is_count), 0)
         self._repeat_evidence = _convert_to_evidence(-np.log(reference.repeat_rate))
+        lacks_rates = np.isnan(reference.repeat_rate) & tolerances.is_count
+        self.lacks_repeat_rates: Booleans = np.asarray(lacks_rates.any(axis=0))  # [D] of counts
         # Half the Poisson exponent, since traffic is burstier; less where zeros are routine.
         self._zero_nats = (
             reference.low / 2 if tolerances.is_count else NONCOUNT_ZERO_NATS * (reference.low > 0)

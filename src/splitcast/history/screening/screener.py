@@ -32,7 +32,13 @@ from splitcast.history.screening.closures import (
 from splitcast.history.screening.daily_levels import check_daily_levels, compute_daily_levels
 from splitcast.history.screening.envelope import Envelope, EnvelopeChecker
 from splitcast.history.screening.evidence import find_learned_factors
-from splitcast.history.screening.faults import Faults, extend_faults, mark_run_starts
+from splitcast.history.screening.faults import (
+    Faults,
+    count_run_rows,
+    extend_faults,
+    find_initial_faults,
+    mark_run_starts,
+)
 from splitcast.history.screening.occupancy import find_queues, get_full_value, replace_routine_zeros
 from splitcast.history.screening.reference import (
     HOURS,
@@ -325,7 +331,7 @@ class Screener:
                 is_excess=state.is_excess & ~is_reset,
                 zero_evidence=state.zero_evidence * ~is_reset,
                 envelope=state.envelope.clear_columns(is_reset),
-                faults=state.faults.clear_columns(is_reset),
+                faults=state.faults.confirm_columns(is_reset),
                 doubts=state.doubts and state.doubts.clear_columns(is_reset),
             )
         elif state.reference is not None and row % self._rows_per_day:
@@ -510,6 +516,11 @@ class Screener:
             is_spike &= ~is_queue
             is_stuck &= ~is_standstill
             judged = judged * ~is_queue
+        run_rows = count_run_rows(self._grid.interval_s)
+        is_initial, faults = find_initial_faults(
+            values, filled[:-1], rules.lacks_repeat_rates, faults, run_rows
+        )
+        is_stuck |= is_initial
         is_excess = rules.find_excess(
             judged, filled[:-1], hours, is_spike, state.is_excess, is_exempt
         )
@@ -598,6 +609,7 @@ class Screener:
                 stop - is_closed[::-1].argmin(axis=0),
             )
             closed_rows[~is_closed[-1]] = NO_ROW
+        causes[is_initial & (values == 0)] = Cause.DEAD
         if is_event is not None:
             causes[is_event & (causes < FIRST_SUSPECT)] = Cause.PLANNED
         if shifts.is_shifted.any():

@@ -16,7 +16,7 @@ from splitcast.history.ring import NO_ROW
 from splitcast.history.screening.carryover import MEAN_FIELD, SPEED_FIELD
 from splitcast.history.screening.causes import Cause, Causes
 from splitcast.history.screening.envelope import MIN_DAY_COUNT, create_envelope
-from splitcast.history.screening.faults import create_faults
+from splitcast.history.screening.faults import MIN_CHANGE_COUNT, create_faults
 from splitcast.history.screening.reference import Statistics
 from splitcast.history.screening.shifts import LevelState, Shift
 from splitcast.history.screening.state import ScreeningState, select_state_columns
@@ -52,13 +52,11 @@ def decode_snapshots(contents: Sequence[bytes], detector_ids: tuple[str, ...]) -
     The state of the whole block, such as a shift, is that of the content with the most detectors.
     """
 
-    def decode_array(_: type, items: Any) -> object:
-        dtype, shape, data = items
-        return np.frombuffer(data, dtype).reshape(shape)
-
     parts = []
     for content in contents:
-        snapshot = msgspec.msgpack.decode(content, type=Snapshot, dec_hook=decode_array)
+        snapshot = msgspec.msgpack.decode(
+            content, type=Snapshot, dec_hook=lambda _, items: _decode_array(items)
+        )
         if snapshot.detector_ids == detector_ids:
             return snapshot
         sources = find_source_columns(snapshot.detector_ids, detector_ids)
@@ -134,12 +132,22 @@ def add_faults(content: bytes, interval_s: int) -> bytes:
     snapshot = msgspec.msgpack.decode(content)
     faults = create_faults(len(snapshot["detector_ids"]))
     for row, state in snapshot["checkpoints"].items():
-        dtype, _, data = state["closed_rows"]
-        is_closed = np.frombuffer(data, dtype) != NO_ROW
-        state["faults"] = faults._replace(closed_times=is_closed * (row - 1) * interval_s)
+        closed_times = (_decode_array(state["closed_rows"]) != NO_ROW) * (row - 1) * interval_s
+        has_varied = faults.has_varied
+        if reference := state["reference"]:
+            low, high = _decode_array(reference["low"]), _decode_array(reference["high"])
+            has_varied = np.fmax.reduce(high) > 1.001 * np.fmin.reduce(low)
+        state["faults"] = faults._replace(
+            closed_times=closed_times, change_counts=has_varied * MIN_CHANGE_COUNT
+        )
     for day in snapshot["days"].values():
         day["checksum"] = 0
     return encode_snapshot(snapshot)
+
+
+def _decode_array(items: Any) -> Floats:
+    dtype, shape, data = items
+    return np.frombuffer(data, dtype).reshape(shape)
 
 
 def _copy_columns(target: Snapshot, source: Snapshot, is_taken: Booleans) -> None:
