@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 from click.testing import CliRunner
+from msgspec.structs import replace
 
 from splitcast.admin import replica_directory
 from splitcast.admin.document_editing import ReadingWriter
@@ -16,6 +17,7 @@ from splitcast.errors import InputError
 from splitcast.region.membership import read_card
 from splitcast.replication.messages import MemberChange
 from splitcast.settings.replica_settings import ReplicaSettings, read_replica_settings
+from splitcast.settings.site_configuration import read_settings, write_settings
 from splitcast.storage.common.lock import is_site_running, lock_site_directory
 from splitcast.storage.readings.store import ReadingStore
 from tests.support.cluster import (
@@ -70,6 +72,15 @@ def test_refused_first_addition_changes_nothing(directory, tmp_path, name, path)
     assert result.returncode == 1
     assert "earlier release" not in result.stderr
     assert "Traceback" not in result.stderr
+    assert read_replica_settings(directory) is None
+
+
+def test_first_addition_refuses_a_loopback_address_for_another_host(directory, tmp_path):
+    write_settings(directory, replace(read_settings(directory), peer_host="0.0.0.0"))
+    options = "--host", "192.0.2.1", "--base-port", reserve_ports(4)
+    with lock_site_directory(directory), lock_site_directory(directory / "state"):  # as if running
+        result = run_command("replica", "add", directory, tmp_path / "r2", *options, check=False)
+    assert "pass --first-host" in result.stderr
     assert read_replica_settings(directory) is None
 
 

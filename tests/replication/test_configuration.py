@@ -1,6 +1,12 @@
 import pytest
 
-from splitcast.replication.configuration import Configuration, ConfigurationChange, apply_change
+from splitcast.replication.configuration import (
+    Configuration,
+    ConfigurationChange,
+    apply_change,
+    apply_delta,
+    compute_delta,
+)
 
 
 def edit_key(configuration, key, values, epoch):
@@ -42,3 +48,19 @@ def test_second_holder_does_not_repeat_a_merged_change():
     merged = merge_orphan(edit_key(Configuration(), "setting/s", [b"0"], epoch=9), orphan)
     unblocked = edit_key(merged, "block/b", [None], epoch=20)
     assert "block/b" not in merge_orphan(unblocked, orphan).get_values()
+
+
+@pytest.mark.parametrize("deletion_count", [0, 2, 5])
+def test_delta_gives_the_current_configuration(monkeypatch, deletion_count):
+    monkeypatch.setattr("splitcast.replication.configuration.MAX_DELETED_ITEM_COUNT", 3)
+    earlier = edit_key(edit_key(Configuration(), "0", [b"1"], 1), "large", [bytes(9999)], 1)
+    current = edit_key(earlier, "token", [b"1"], 2)
+    for number in range(deletion_count):
+        current = edit_key(current, str(number), [None], 2)
+    delta = compute_delta(current, earlier.version)
+    assert apply_delta(earlier, delta) == current
+    if deletion_count < 3:
+        assert delta.count_bytes() < 100
+        assert apply_delta(Configuration(), delta) is None
+    diverged = edit_key(earlier, "lost", [b"1"], 1)
+    assert apply_delta(diverged, compute_delta(current, diverged.version)) == current

@@ -12,6 +12,7 @@ import pytest
 from splitcast.replication import election, follower, handover, leader, log
 from splitcast.replication.access import AccessGrantor
 from splitcast.replication.applier import Retention
+from splitcast.replication.configuration import ConfigurationChange
 from splitcast.replication.follower import Follower
 from splitcast.replication.handover import Succession
 from splitcast.replication.health import CommitDelays
@@ -793,3 +794,62 @@ def test_stalling_workers_cause_no_election_while_all_replicas_load():
         run_until(site.time + 3)
         epochs.add(max(voter.core.node.log.vote.epoch for voter in voters))
     assert len(epochs) == 1
+
+
+def commit_edits(site, replica, edits):
+    def add_request(core, now):
+        change = ConfigurationChange(f"edit-{now}", core.node.access.configuration.version, edits)
+        site.clients._send_request(core, change.change_id, change, (bool, bool), now)
+
+    site.run_core(replica, replica.core, add_request)
+
+
+def start_site_with_slow_links(bytes_per_s):
+    """Return what `start_site` does, for a site with 650 KB of documents."""
+    site, run_until, replicas = start_site()
+    commit_edits(site, replicas[0], {"file/manifest": bytes(650_000)})
+    run_until(6)
+    site.link_rates = {(a.name, b.name): bytes_per_s for a in replicas for b in replicas}
+    return site, run_until, replicas
+
+
+@pytest.mark.parametrize("size", [200, 200_000])
+def test_change_of_a_document_is_sent_once_and_ends_no_lease(size):
+    site, run_until, replicas = start_site_with_slow_links(625_000)
+    commit_edits(site, replicas[0], {"file/routes": bytes(size)})
+    while site.time < 10:
+        run_until(site.time + 0.05)
+        for replica in replicas:
+            assert replica.ready.access_lease.expiry > replica.read_clock(site.time)
+    assert all("file/routes" in each.ready.access_lease.configuration.items for each in replicas)
+    assert max(site.sent_bytes.values()) < size + 50_000
+
+
+@pytest.mark.parametrize("size", [200, 200_000])
+def test_follower_that_takes_no_entries_gets_a_changed_document(monkeypatch, size):
+    site, run_until, (trainer, _, full) = start_site_with_slow_links(625_000)
+    accepts_entries = property(lambda self: self is not full.core.node.follower)
+    monkeypatch.setattr(Follower, "accepts_entries", accepts_entries)
+    run_until(7)
+    commit_edits(site, trainer, {"file/routes": bytes(size)})
+    run_until(10)
+    assert full.ready.access_lease.configuration == trainer.ready.access_lease.configuration
+    assert "file/routes" in full.ready.access_lease.configuration.items
+    assert site.sent_bytes[trainer.name, full.name] < size + 50_000
+
+
+@pytest.mark.parametrize("index", [0, 1], ids=["trainer", "follower"])
+def test_replica_knows_that_its_clock_is_wrong_until_it_is_right(index):
+    _, run_until, replicas = start_site()
+    replicas[index].wrong_clock_end = 12
+
+    def list_verdicts():
+        return [each.core.node.health.has_wrong_clock() for each in replicas if each.core]
+
+    run_until(8)
+    assert list_verdicts() == [index == 0, index == 1, False]
+    next(each for each in replicas[::-1] if each is not replicas[index]).stop_server()
+    run_until(11.5)  # without a majority of agreeing clocks, the last verdict stays
+    assert list_verdicts() == [index == 0, index == 1]
+    run_until(14)
+    assert list_verdicts() == [False, False]

@@ -60,6 +60,10 @@ MAX_LAG_ENTRY_COUNT = 4  # 2 s of steps
     type=PORT,
     help="Replication port of DIRECTORY, if it has none yet.  [default: the base port + 3]",
 )
+@click.option(
+    "--first-host",
+    help="Replication host of DIRECTORY, if it has none yet.  [default: its advertised host]",
+)
 def add_replica(
     directory: Path,
     new_directory: Path,
@@ -68,6 +72,7 @@ def add_replica(
     name: str | None,
     serving_only: bool,
     first_port: int | None,
+    first_host: str | None,
 ) -> None:
     """Add a replica to the running site in DIRECTORY, and write its NEW_DIRECTORY."""
     validate_host(host)
@@ -84,7 +89,14 @@ def add_replica(
             interval_s = configuration.manifest.parameters.interval_s
             with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
                 require_current_format(store)
-            first_host = configuration.manifest.sites[configuration.site_id].host
+            validate_host(
+                first_host := first_host or configuration.manifest.sites[configuration.site_id].host
+            )
+            if is_loopback(first_host) and not is_loopback(host):
+                raise InputError(
+                    f"nothing was changed, because {host} cannot reach this site at {first_host}; "
+                    "pass --first-host with the host at which it can"
+                )
             port = first_port or base_port + 3
             _check_port(configuration.settings.peer_host, first_host, port)
             settings = ReplicaSettings(name=FIRST_REPLICA_NAME, host=first_host, port=port)

@@ -5,12 +5,11 @@ from pathlib import Path
 import click
 
 from splitcast.admin.document_editing import edit_site, read_site
-from splitcast.cli.changes import load_current_configuration
 from splitcast.cli.options import EXISTING_FILE, directory_argument
 from splitcast.errors import InputError
 from splitcast.schema.quantities import UNSPECIFIED_UNIT
 from splitcast.settings.routes import read_route_table, read_routes, write_routes
-from splitcast.settings.site_configuration import read_settings
+from splitcast.settings.site_configuration import load_site_configuration, read_settings
 
 
 @click.command()
@@ -26,7 +25,7 @@ def load_routes(directory: Path, file: Path | None) -> None:
     if file is None:
         routes = read_site(directory, read_routes)
     else:
-        configuration = load_current_configuration(directory)
+        configuration = edit_site(directory, load_site_configuration)  # the committed one
         manifest, aliases = configuration.manifest, configuration.detector_aliases
         if manifest.parameters.get_speed_unit() == UNSPECIFIED_UNIT:
             raise InputError(

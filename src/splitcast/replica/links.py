@@ -37,6 +37,7 @@ from splitcast.replication.messages import (
     Removal,
     Vote,
     VoteRequest,
+    is_bulk_message,
 )
 from splitcast.settings.replica_settings import ReplicaSettings
 from splitcast.system.clocks import read_monotonic
@@ -144,10 +145,7 @@ class ReplicaLinks:
         return self._registry.merge_registry(logged).merge_registry(removals)
 
     def _find_route(self, recipient: str, message: Message) -> ReplicaLink | deque[Message] | None:
-        is_bulk = isinstance(message, Proposal) or (
-            isinstance(message, Append) and (message.entries or message.is_probe)
-        )
-        purpose: Purpose = "bulk" if is_bulk else "control"
+        purpose: Purpose = "bulk" if is_bulk_message(message) else "control"
         inbound = self._inbound.get((recipient, purpose))
         if isinstance(message, Acknowledgment | Vote | Proposal):
             return inbound

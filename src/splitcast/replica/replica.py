@@ -21,6 +21,7 @@ from splitcast.ipc.reconfiguration import apply_access_settings
 from splitcast.ipc.shared_publication import PublicationReader, ServedForecast
 from splitcast.ipc.shared_record import SharedRecord
 from splitcast.region.manifest_file import MANIFEST_FILE
+from splitcast.region.membership import CARD_FILE
 from splitcast.replica import problems
 from splitcast.replica.commands import ChangeReadings, RecordLoss
 from splitcast.replica.configuration_service import ConfigurationService
@@ -44,13 +45,14 @@ from splitcast.schema.replication_status import ReplicationStatus
 from splitcast.schema.status import SiteStatus
 from splitcast.server.forecast_source import ForecastSource
 from splitcast.settings.replica_settings import REPLICATION_IDENTITY_FILE, ReplicaSettings
-from splitcast.settings.site_configuration import SiteConfiguration, SiteSettings
+from splitcast.settings.site_configuration import ROUTES_FILE, SiteConfiguration, SiteSettings
 from splitcast.storage.common.changed_parts import ChangedPartsCoder
 from splitcast.storage.common.deltas import PartsCoder
 from splitcast.storage.replica_log.witness import Witness
 from splitcast.system.clocks import read_monotonic
 from splitcast.system.threads import StartThread
 
+SERVED_DOCUMENTS = (ROUTES_FILE, CARD_FILE)  # from which a server answers without its worker
 FLUSH_TIMEOUT_S = 1.0
 COMMIT_POLL_PERIOD_S = 0.5  # at which a waiting trainer publishes its forecast
 TRAINER_LEASE = struct.Struct("Qd")  # its epoch and expiry, in the record that the worker reads
@@ -202,7 +204,8 @@ class Replica(ForecastSource):
         return self._service.node.log.group
 
     def has_caught_up(self) -> bool:
-        return self._service.node.has_caught_up
+        node = self._service.node
+        return node.has_caught_up and not node.health.has_wrong_clock()
 
     async def wait_for_stores(self) -> bool:
         """Return whether the stores get every command that this replica knows to be committed."""
@@ -229,6 +232,8 @@ class Replica(ForecastSource):
         self, request: Request, start_request: Callable[[], Awaitable[bytes]]
     ) -> bytes:
         """The worker answers from the stores and the files, so both must be current."""
+        if request.path:
+            await self._require_right_clock()
         await self.configuration.wait_for_files()
         if not (self._channel.disconnected.is_set() or await self.wait_for_stores()):
             message = f"the stores of replica {self._settings.name} are behind; use another replica"
@@ -239,6 +244,16 @@ class Replica(ForecastSource):
             return await start_request()
         finally:
             del self._running_requests[request.job_id]
+
+    async def _require_right_clock(self) -> None:
+        """The clock decides which readings are in the future. All clocks may just have stepped."""
+        health = self._service.node.health
+        self._service.observe_clock(read_monotonic())
+        if not await self._service.wait_until(lambda: not health.has_wrong_clock(), MAX_HOLD_S):
+            raise ReplicaUnavailableError(
+                f"the clock of replica {self._settings.name} differs from the majority's; use "
+                "another replica"
+            )
 
     def build_status(self, local_status: SiteStatus) -> SiteStatus:
         """Return the trainer's status, with this replica's role and problems."""
@@ -375,7 +390,7 @@ class Replica(ForecastSource):
         recent = self._recent_publications
         if (lease := ready.read_lease) and lease.publication.forecast is not recent[0]:
             self._recent_publications = lease.publication.forecast, recent[0]
-        self._service.has_outdated_manifest = self._has_outdated_manifest(access.configuration)
+        self._service.has_outdated_documents = self._has_outdated_documents(access.configuration)
         if ready.trainer_lease != self._trainer_lease:
             previous_epoch = self._trainer_lease.epoch if self._trainer_lease else 0
             self._trainer_lease = ready.trainer_lease
@@ -384,13 +399,18 @@ class Replica(ForecastSource):
             if epoch != previous_epoch:
                 self._channel.send_notification(RoleListener.notice_role_change)
 
-    def _has_outdated_manifest(self, committed: Configuration) -> bool:
-        """Return whether this replica lacks the committed manifest, which another one may use."""
+    def _has_outdated_documents(self, committed: Configuration) -> bool:
+        """Return whether this replica cannot store a committed document that responses need.
+
+        For the manifest, that matters only once another replica may use it.
+        """
         node, configuration = self._service.node, self.configuration
         stall_s = read_monotonic() - node.health.file_update_time
         has_failed = self._service.has_file_error or stall_s > node.timing.progress_timeout_s
         if not (has_failed or configuration.written is None or self._has_seen_other_manifest):
             return False
+        if any(configuration.files.lacks_change(name, committed) for name in SERVED_DOCUMENTS):
+            return True
         is_missing = configuration.files.lacks_change(MANIFEST_FILE, committed)
         status, digest = self._decode_trainer_status(), self._served_configuration.manifest_digest
         if is_missing == (status is not None and status.manifest_digest != digest):

@@ -113,7 +113,7 @@ class ReplicaService:
         self.lease: ReadLease | None = None  # it ends no later than the access lease
         self.store_error: str | None = None  # of the worker's last job
         self.has_file_error = False  # the shared files are outdated, and cannot be written
-        self.has_outdated_manifest = False  # it would give forecasts wrong units or coordinates
+        self.has_outdated_documents = False  # it would serve wrong units, coordinates or routes
         now = read_monotonic()
         self.serving_gap = LeaseGap(self.loop, now if is_serving else -math.inf)
         self.access_gap = LeaseGap(self.loop, now + Timing.lease_s)  # a start begins with silence
@@ -233,9 +233,12 @@ class ReplicaService:
             raise ReplicaUnavailableError(f"replica {self.node.name} has no valid stores")
         await self._channel.start_call(StoreAccess.verify_stores)
 
+    def observe_clock(self, now: float) -> None:
+        self.node.health.wall_offset = time.time() - now
+
     def _observe_health(self, now: float) -> None:
         health = self.node.health
-        health.wall_offset = time.time() - now
+        self.observe_clock(now)
         health.has_disk_error = (
             self._has_disk_error or self.has_file_error or self.log_writer.error is not None
         )
@@ -250,7 +253,10 @@ class ReplicaService:
 
     def _perform_ready(self, ready: Ready, now: float) -> None:
         self._on_ready(ready)
-        access, lease = ready.access_lease, None if self.has_outdated_manifest else ready.read_lease
+        access, lease = (
+            ready.access_lease,
+            None if self.has_outdated_documents else ready.read_lease,
+        )
         if lease and lease.expiry > access.expiry:
             lease = lease._replace(expiry=access.expiry)
         self.access, self.lease = access, lease

@@ -93,13 +93,17 @@ class StoreAccess:
     def build_mark(self) -> StoreMark:
         """Return what the stores have. The mark's index is 0 until a job has run."""
         version, legacy_index = self._readings.get_version(), self._readings.get_legacy_index()
-        return StoreMark(self._applied_index, version, self._saved_step, legacy_index)
+        skipped_index = self._readings.get_skipped_index()
+        return StoreMark(
+            self._applied_index, version, self._saved_step, legacy_index, skipped_index
+        )
 
     def run_job(self, job: StoreJob) -> JobResult:
         with self._lock:
             match job:
                 case ApplyEntries(first_index, entries, is_flushed):
                     results = self._apply_entries(first_index, entries)
+                    is_flushed |= self._readings.get_skipped_index() >= first_index
                     return JobResult(results, self._flush_step() if is_flushed else None)
                 case PreserveState():
                     self._preserve_state(job)
@@ -241,7 +245,10 @@ class StoreAccess:
 
 
 def _apply_operation(readings: ReadingStore, data: bytes, index: int, skips_earlier: bool) -> bytes:
-    """A failure that the disk has not caused occurs on every replica, and so is the result."""
+    """A failure that the disk has not caused is the result, since it may occur on every replica.
+
+    If another replica applies the entry, the `Applier` replaces these stores by a snapshot.
+    """
     try:
         if needs_earlier_release(data):
             if skips_earlier:
@@ -259,4 +266,6 @@ def _apply_operation(readings: ReadingStore, data: bytes, index: int, skips_earl
         raise
     except Exception as error:
         logger.exception("a change of the readings failed")
-        return msgpack.encode(f"the change failed, and has no effect: {error!r:.300}")
+        if readings.get_applied_index() < index:
+            readings.skip_operation(index)
+        return msgpack.encode(f"the change failed at this replica: {error!r:.300}")

@@ -126,6 +126,7 @@ class Applier:
     def take_job(self, now: float) -> StoreJob | None:
         self._scan_entries()
         self._compare_legacy_index()
+        self._compare_skipped_index()
         if self._job or not self._has_worker or now < self._retry_time:
             return None
         if self.snapshot:
@@ -175,6 +176,23 @@ class Applier:
             leader.legacy_index = self._legacy_index if is_valid else None
         elif is_different and self.applied_index is not None and not self._job:
             self.applied_index, self._suspended_index = None, self.applied_index
+
+    def _compare_skipped_index(self) -> None:
+        """Stores that have skipped an entry which another voter has applied count as corrupt."""
+        if not (skipped_index := self._log.get_applied_range()[0]):
+            return
+        leader, follower, voters = (
+            self._node.leader,
+            self._node.follower,
+            self._log.group.list_voters(),
+        )
+        ranges = [follower.leader_applied_range] if follower else []
+        ranges += [
+            progress.acknowledgment.applied_range
+            for name, progress in (leader.followers.items() if leader else ())
+            if name in voters and progress.acknowledgment
+        ]
+        self.is_corrupt |= any(first < skipped_index <= last for first, last in ranges)
 
     def _scan_entries(self) -> None:
         log = self._log

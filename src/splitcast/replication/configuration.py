@@ -7,7 +7,9 @@ document has changed since `site settings` printed it.
 
 from collections.abc import Iterator, Mapping
 
-from msgspec import Struct
+import xxhash
+from msgspec import Struct, msgpack
+from msgspec.structs import replace
 
 GRANT_PREFIX = "grant/"  # an item that gives access: a token, or a neighbor's approval
 BLOCK_PREFIX = "block/"  # an item that denies access
@@ -42,6 +44,16 @@ class Configuration(Struct, frozen=True):
         return position[1] <= self.history.get(position[0], 0)
 
 
+class ConfigurationDelta(Struct, frozen=True, array_like=True):
+    """A configuration without the items that an earlier version has too."""
+
+    content: Configuration
+    digest: int | None  # of the positions of all items; None if `content` omits none
+
+    def count_bytes(self) -> int:
+        return sum(len(key) + len(item.value or b"") for key, item in self.content.items.items())
+
+
 class ConfigurationChange(Struct, frozen=True, array_like=True):
     change_id: str
     expected_version: Position
@@ -61,15 +73,40 @@ def apply_change(
         history |= {
             epoch: max(index, history.get(epoch, 0)) for epoch, index in orphan.history.items()
         }
-    deleted = sorted((item.position, key) for key, item in items.items() if item.value is None)
-    for _, key in deleted[:-MAX_DELETED_ITEM_COUNT]:
-        del items[key]
     change_ids = (*current.change_ids, change.change_id)[-MAX_CHANGE_ID_COUNT:]
-    return Configuration(position, items, history, change_ids)
+    return Configuration(position, _remove_old_deletions(items), history, change_ids)
+
+
+def compute_delta(current: Configuration, earlier_version: Position) -> ConfigurationDelta:
+    is_ancestor = current.includes_change(earlier_version)
+    if not is_ancestor or earlier_version < current.get_forgotten_position():
+        return ConfigurationDelta(current, None)
+    items = {key: item for key, item in current.items.items() if item.position > earlier_version}
+    return ConfigurationDelta(replace(current, items=items), _compute_digest(current.items))
+
+
+def apply_delta(earlier: Configuration, delta: ConfigurationDelta) -> Configuration | None:
+    """Return None if `earlier` lacks an item that `delta` omits."""
+    if delta.digest is None:
+        return delta.content
+    items = _remove_old_deletions(earlier.items | delta.content.items)
+    return replace(delta.content, items=items) if _compute_digest(items) == delta.digest else None
 
 
 def compute_edits(before: Mapping[str, bytes], after: Mapping[str, bytes]) -> Edits:
     return {key: after.get(key) for key in {**before, **after} if before.get(key) != after.get(key)}
+
+
+def _remove_old_deletions(items: dict[str, Item]) -> dict[str, Item]:
+    deleted = sorted((item.position, key) for key, item in items.items() if item.value is None)
+    for _, key in deleted[:-MAX_DELETED_ITEM_COUNT]:
+        del items[key]
+    return items
+
+
+def _compute_digest(items: dict[str, Item]) -> int:
+    positions = sorted((key, item.position) for key, item in items.items())
+    return xxhash.xxh3_64_intdigest(msgpack.encode(positions))
 
 
 def _list_orphan_edits(current: Configuration, orphan: Configuration) -> Iterator[str]:

@@ -26,10 +26,11 @@ class Follower:
         self.proposal_sent_at = self._probe_sent_at = -math.inf
         self.legacy_index: int | None = None
         self.leader_fault: Fault | None = None
+        self.leader_applied_range = 0, 0
         self._log = log
         self._incarnation = incarnation
         self._matched_index = log.commit_index  # committed entries are in every later leader's log
-        self._append_sent_at = -math.inf
+        self.append_sent_at = -math.inf
         # The leader's last index after it heard of this process. Whatever an earlier process
         # acknowledged, and its disk then lost, is at or below it.
         self._admission_index = math.inf
@@ -50,12 +51,13 @@ class Follower:
 
     def receive_append(self, message: Append) -> None:
         log = self._log
-        self._append_sent_at = max(self._append_sent_at, message.sent_at)
+        self.append_sent_at = max(self.append_sent_at, message.sent_at)
         log.merge_admissions(message.admissions, self.leader)
         self.leases.observe_generation(message.lease_generation)
         self.match_entry(message.base_entry)
         self.read_index = max(self.read_index, message.read_index)
         self.legacy_index, self.leader_fault = message.legacy_index, message.fault
+        self.leader_applied_range = message.applied_range
         if message.incarnation != self._incarnation:
             return
         self.proposal_number = max(self.proposal_number, message.proposal_number)
@@ -106,7 +108,7 @@ class Follower:
             epoch=log.vote.epoch,
             incarnation=self._incarnation,
             sent_at=now,
-            append_sent_at=self._append_sent_at,
+            append_sent_at=self.append_sent_at,
             matched_entry=matched_entry,
             durable_index=min(self._matched_index, log.durable_index),
             probe_sent_at=self._probe_sent_at,
@@ -119,4 +121,5 @@ class Follower:
             accepts_entries=self.accepts_entries,
             fault=health.get_recent_fault(now),
             wall_time=now + health.wall_offset,
+            applied_range=log.get_applied_range(),
         )

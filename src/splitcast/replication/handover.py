@@ -7,15 +7,15 @@ predecessor's lease would have ended.
 """
 
 import math
+import statistics
 
-from splitcast.replication.health import ISOLATION_TIMEOUT_S, Health
+from splitcast.replication.health import ISOLATION_TIMEOUT_S, MAX_CLOCK_DIFFERENCE_S, Health
 from splitcast.replication.leader import Leader
 from splitcast.replication.log import Log
 from splitcast.replication.messages import Entry, Handover
 from splitcast.replication.timing import Timing
 from splitcast.schema.replication_status import Fault
 
-MAX_CLOCK_DIFFERENCE_S = 10.0  # between wall clocks that agree
 SLOW_LINK_TIMEOUT_S = 10.0  # for the entries that the successor lacks
 # The faults with which a replica can train. A successor's must have a lower rank than the leader's.
 FAULT_RANKS: dict[Fault | None, int] = {
@@ -28,13 +28,28 @@ FAULT_RANKS: dict[Fault | None, int] = {
 }
 
 
-def find_wrong_clocks(name: str, log: Log, leader: Leader, health: Health, now: float) -> set[str]:
-    """Return the replicas whose wall clocks differ from those of a majority of the voters."""
-    offsets = {name: health.wall_offset} | {
+def _list_wall_offsets(name: str, leader: Leader, health: Health, now: float) -> dict[str, float]:
+    return {name: health.wall_offset} | {
         key: progress.acknowledgment.wall_time - progress.received_at
         for key, progress in leader.list_responsive_followers(now).items()
         if progress.acknowledgment
     }
+
+
+def find_majority_offset(
+    name: str, log: Log, leader: Leader, health: Health, now: float
+) -> float | None:
+    """Return the median wall clock offset of the voters, if a majority of them agrees with it."""
+    voters, offsets = log.group.list_voters(), _list_wall_offsets(name, leader, health, now)
+    values = [offsets[voter] for voter in voters if voter in offsets]
+    median = statistics.median_low(values or [math.inf])
+    count = sum(abs(value - median) < MAX_CLOCK_DIFFERENCE_S for value in values)
+    return median if 2 * count > len(voters) else None
+
+
+def find_wrong_clocks(name: str, log: Log, leader: Leader, health: Health, now: float) -> set[str]:
+    """Return the replicas whose wall clocks differ from those of a majority of the voters."""
+    offsets = _list_wall_offsets(name, leader, health, now)
     limit_s = MAX_CLOCK_DIFFERENCE_S
     if max(offsets.values()) - min(offsets.values()) < limit_s:
         return set()

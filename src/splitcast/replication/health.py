@@ -7,6 +7,7 @@ from typing import Literal
 from splitcast.replication.timing import Timing
 from splitcast.schema.replication_status import Fault
 
+MAX_CLOCK_DIFFERENCE_S = 10.0  # between wall clocks that agree
 SLOW_WRITE_S = 0.5
 # A worker that waits for a CPU gets this long, since its successor's machine may be as busy.
 STARVATION_TIMEOUT_S = 30.0
@@ -60,6 +61,8 @@ class Health:
 
     def __init__(self, timing: Timing) -> None:
         self.wall_offset = 0.0  # the wall clock minus the monotonic clock
+        # The same for the wall clock of a majority of the voters, when they last agreed.
+        self.majority_wall_offset: float | None = None
         self.has_disk_error = False  # the last write of the log or of a store failed
         self.needs_repair = False  # a store is corrupt, lost or older than the log
         self.awaits_snapshot = False  # that is only because the leader's stores supersede them
@@ -78,6 +81,10 @@ class Health:
         self.lacks_weights = False  # that the committed settings name
         self.loading_fault: LoadingFault | None = None
         self.corruption_time = -math.inf  # at which a store was last known to be corrupt
+
+    def has_wrong_clock(self) -> bool:
+        offset = self.majority_wall_offset
+        return offset is not None and abs(self.wall_offset - offset) >= MAX_CLOCK_DIFFERENCE_S
 
     def observe_worker(self, time: float) -> None:
         """The worker's training loop was running at `time`."""

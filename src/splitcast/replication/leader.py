@@ -29,6 +29,7 @@ from splitcast.replication.timing import Timing
 from splitcast.schema.replication_status import Fault
 
 MAX_BATCH_BYTES = 1 << 20
+MAX_PROMPT_ENTRY_COUNT = 16  # a follower that lacks no more is not behind
 MAX_COMMAND_BYTES = 16 << 20
 MAX_RESENT_BYTES = 1 << 16  # a larger proposal can itself delay the heartbeats on a slow link
 MAX_UNCOMMITTED_BYTES = 17 << 20  # a proposal that would exceed it waits at its replica
@@ -98,6 +99,7 @@ class Leader:
         self.legacy_index: int | None = None  # see `Append`
         self.step_time = -math.inf  # at which the log's newest step was made
         self.fault: Fault | None = None  # for the followers, which report it
+        self.majority_wall_offset: float | None = None  # see `Health`
         self.commit_delays = CommitDelays(timing)
         self._name = name
         self._log = log
@@ -269,13 +271,23 @@ class Leader:
                 self._send_append(name, progress, [], now, is_probe=True)
             if request := progress.acknowledgment:
                 arguments = request, progress.received_at, self.lease_expiry, now
-                if self.is_ready and (access_grant := self.access.grant_lease(*arguments)):
+                gets_entry = self._gets_entry(progress, self.access.configuration.version[1])
+                if self.is_ready and (
+                    access_grant := self.access.grant_lease(*arguments, gets_entry)
+                ):
                     self._outbox.append((name, access_grant))
                 if request.is_verified and (grant := self.leases.grant_lease(*arguments)):
                     self._outbox.append((name, grant))
 
     def get_deadline(self) -> float:
         return min(self._heartbeat_time, self.lease_expiry, self.leases.get_deadline())
+
+    def _gets_entry(self, progress: Progress, index: int) -> bool:
+        """Return whether a follower has the entry at `index`, or is about to get it."""
+        request = progress.acknowledgment
+        if progress.needs_snapshot or not (request and request.accepts_entries):
+            return False
+        return index <= max(progress.sent_index, progress.matched_index + MAX_PROMPT_ENTRY_COUNT)
 
     def _update_followers(self) -> None:
         """A removed replica gets entries until its removal is committed, which may need it."""
@@ -407,6 +419,7 @@ class Leader:
         is_probe: bool = False,
     ) -> None:
         incarnation = progress.acknowledgment.incarnation if progress.acknowledgment else 0
+        wall_offset = self.majority_wall_offset
         message = Append(
             epoch=self.epoch,
             sent_at=now,
@@ -426,5 +439,7 @@ class Leader:
             admissions=self._log.admissions,
             step_age_s=now - self.step_time,
             fault=self.fault,
+            applied_range=self._log.get_applied_range(),
+            majority_wall_time=None if wall_offset is None else now + wall_offset,
         )
         self._outbox.append((name, message))

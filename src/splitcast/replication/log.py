@@ -29,6 +29,7 @@ class StoreMark(Struct, frozen=True):
     readings_version: int = 0
     step: int = 0
     legacy_index: int = 0  # of the last command that an earlier release applied
+    skipped_index: int = 0  # of the last command that raised an unexpected exception
 
     def includes_mark(self, other: "StoreMark") -> bool:
         return self.readings_version >= other.readings_version and self.step >= other.step
@@ -118,6 +119,10 @@ class Log:
     def get_durable_position(self) -> Position:
         """Return the end of what a stop would keep."""
         return self.get_position(self.durable_index) or (0, 0)
+
+    def get_applied_range(self) -> tuple[int, int]:
+        """Return indexes (a, b): the stores have the effect of each entry after a, up to b."""
+        return (self.mark.skipped_index, self.mark.index) if self.mark else (0, 0)
 
     def get_newer_replica(self) -> str | None:
         """Return the name of a replica whose log is known to be newer than this one."""

@@ -7,10 +7,11 @@ from enum import IntEnum
 
 from msgspec import Struct
 
-from splitcast.replication.configuration import Configuration, ConfigurationChange, Position
+from splitcast.replication.configuration import ConfigurationChange, ConfigurationDelta, Position
 from splitcast.schema.replication_status import Fault
 
 ENTRY_OVERHEAD_BYTES = 200
+MAX_SMALL_DELTA_BYTES = 4096  # a larger one would delay the heartbeats behind it
 
 STORAGE_FAULTS: tuple[Fault, ...] = ("awaits_snapshot", "disk_failed", "store_corrupt")
 
@@ -115,6 +116,8 @@ class Append(_Message, frozen=True, tag="Append"):
     admissions: dict[str, Position] = {}  # see `Log`
     step_age_s: float = 0.0  # of the newest step in the leader's log
     fault: Fault | None = None  # the leader's
+    majority_wall_time: float | None = None  # at `sent_at`, if a majority of the voters agrees
+    applied_range: tuple[int, int] = (0, 0)  # see `Log.get_applied_range`
 
 
 class Acknowledgment(_Message, frozen=True, tag="Acknowledgment"):
@@ -135,6 +138,7 @@ class Acknowledgment(_Message, frozen=True, tag="Acknowledgment"):
     accepts_entries: bool
     fault: Fault | None
     wall_time: float
+    applied_range: tuple[int, int] = (0, 0)  # see `Log.get_applied_range`
 
 
 class AccessGrant(_Message, frozen=True, tag="AccessGrant"):
@@ -145,7 +149,10 @@ class AccessGrant(_Message, frozen=True, tag="AccessGrant"):
     duration_s: float
     version: Position
     is_settled: bool
-    configuration: Configuration | None  # None if the follower has this version
+    delta: ConfigurationDelta | None  # None if the follower has this version, or gets its entry
+
+    def is_large(self) -> bool:
+        return self.delta is not None and self.delta.count_bytes() > MAX_SMALL_DELTA_BYTES
 
 
 class LeaseGrant(_Message, frozen=True, tag="LeaseGrant"):
@@ -208,3 +215,12 @@ Message = (
     | Removal
 )
 Outbox = list[tuple[str, Message]]  # (recipient, message)
+
+
+def is_bulk_message(message: Message) -> bool:
+    """Return whether it takes the connection of the entries, so that it delays no lease."""
+    if isinstance(message, Append):
+        return bool(message.entries) or message.is_probe
+    return isinstance(message, Proposal) or (
+        isinstance(message, AccessGrant) and message.is_large()
+    )

@@ -33,7 +33,7 @@ from splitcast.replication.election import (
     list_electors,
 )
 from splitcast.replication.follower import Follower
-from splitcast.replication.handover import Succession
+from splitcast.replication.handover import Succession, find_majority_offset
 from splitcast.replication.health import Health
 from splitcast.replication.leader import Leader
 from splitcast.replication.leases import LeasedForecast, ReadLease
@@ -221,7 +221,10 @@ class Node:
                     self.follower.leases.accept_grant(message)
             case AccessGrant() if is_current and self.follower:
                 if message.incarnation == self.incarnation:
-                    previous, self.access = self.access, accept_access_grant(self.access, message)
+                    previous, self.access = (
+                        self.access,
+                        accept_access_grant(self.access, message, self.log),
+                    )
                     if self.access.configuration is not previous.configuration:
                         self._send_acknowledgment(self.follower, now)
             case Proposal() if is_current and self.leader:
@@ -269,6 +272,10 @@ class Node:
         if self.is_handing_over:
             leader.cancel_publication()
         leader.fault = self.health.get_recent_fault(now)
+        offset = find_majority_offset(self.name, self.log, leader, self.health, now)
+        leader.majority_wall_offset = offset
+        if offset is not None:
+            self.health.majority_wall_offset = offset
         leader.advance_state(now)
         if leader.is_ready:
             access = leader.access
@@ -360,6 +367,11 @@ class Node:
                 self.health.slow_link_time, self._deferral_end = now, -math.inf
         self._make_promise(sender, now)
         self._standings.clear()
+        if (
+            message.majority_wall_time is not None
+            and message.sent_at >= self.follower.append_sent_at
+        ):
+            self.health.majority_wall_offset = message.majority_wall_time - now
         self.follower.receive_append(message)
         self.log.start_admission(self.name, message.last_index)
         if any(entry.step for entry in message.entries):

@@ -67,7 +67,7 @@ def build_site_endpoints(
         elif backend.is_forecast_outdated():
             message = "the forecast's origin is two intervals old, because no worker renews it"
         elif backend.is_catching_up():
-            message = "this replica has not caught up with the trainer since its start"
+            message = "this replica has not caught up since its start, or its clock is wrong"
         else:
             summary = forecast.content.summary
             has_readings = summary.latest_reading is not None and summary.has_values

@@ -9,6 +9,8 @@ from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 
+from msgspec import msgpack
+
 from splitcast.errors import CorruptStoreError
 from splitcast.replication.applier import (
     ApplyEntries,
@@ -20,7 +22,7 @@ from splitcast.replication.applier import (
 from splitcast.replication.core import ReplicaCore
 from splitcast.replication.follower import Follower
 from splitcast.replication.log import Write
-from splitcast.replication.messages import Message, Standing
+from splitcast.replication.messages import Message, Standing, is_bulk_message
 from splitcast.replication.timing import Timing
 from splitcast.simulation.replicas.checks import Checker, ReplicationViolationError
 from splitcast.simulation.replicas.clients import Clients
@@ -46,6 +48,9 @@ class Driver:
         self.replicas: dict[str, SimulatedReplica] = {}
         self.cut_ends: dict[Link, float] = {}
         self.hold_ends: dict[Link, float] = {}
+        self.link_rates: dict[Link, float] = {}  # in bytes per second; others are unlimited
+        self.sent_bytes: Counter[Link] = Counter()  # on those links
+        self._queue_ends: dict[tuple[Link, bool], float] = {}  # of the bulk and control connections
         self.on_step: Callable[[], object] = lambda: None
         self._schedule = schedule
         self._retention = Retention(generator.choice([0, 1, 10]), generator.choice([0, 3, 1000]))
@@ -211,6 +216,13 @@ class Driver:
             self.run_core(replica, replica.core, receive_message)
 
         arrival = max(self.time, self.hold_ends.get(link, 0.0))
+        if rate := self.link_rates.get(link):  # each of the two connections gets half of it
+            queue, size = (link, is_bulk_message(message)), len(msgpack.encode(message))
+            arrival = max(arrival, self._queue_ends.get(queue, 0.0)) + 2 * size / rate
+            self._queue_ends[queue] = arrival
+            self.sent_bytes[link] += size
+            self.call_at(arrival + schedule.mean_delay_s, deliver_message)
+            return
         self.call_at(arrival + self.random.expovariate(1 / schedule.mean_delay_s), deliver_message)
         if self.random.random() < loss_rate:  # a late duplicate
             self.call_at(arrival + self.random.expovariate(1.0), deliver_message)

@@ -91,6 +91,7 @@ class Metadata(Struct):
     expiry_end: int = 0  # see ExpireReadings
     legacy_index: int = 0  # the last applied_index in an earlier format
     legacy_version: int = 0  # stands for the version of a chunk that was emptied in format 2
+    skipped_index: int = 0  # the last entry of a replica's log that raised an unexpected exception
     deleted_end: int = 0  # retention has deleted no chunk from this time on
     packed_index: int = MIN_INDEX  # the layers of all earlier chunks are packed
 

@@ -257,6 +257,15 @@ class ReadingStore:
     def get_applied_index(self) -> int:
         return self._get_summary().metadata.applied_index
 
+    def get_skipped_index(self) -> int:
+        return self._get_summary().metadata.skipped_index
+
+    def skip_operation(self, log_index: int) -> None:
+        """Record that the operation at `log_index` has failed without an effect."""
+        with self.open_records(is_read_only=False) as records:
+            records.metadata.applied_index = records.metadata.skipped_index = log_index
+            records.write_metadata()
+
     def get_legacy_index(self) -> int:
         """Return the last log index that an earlier release applied, with its own semantics."""
         return self._get_summary().metadata.legacy_index
