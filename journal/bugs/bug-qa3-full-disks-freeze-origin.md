@@ -1,9 +1,18 @@
-# QA3: The origin stands still once a new trainer cannot commit
+# QA3: With a majority of full disks, a new trainer never moves the origin, and voters cannot restart (also QA4)
 
-State: open
+State: fixed
 
-Found by the independent tester `ledger`, a model. When the disks of the trainer and of another voter filled, all replicas served one forecast with 200 until space was freed. After two intervals none was ready, so HAProxy answered 503. A replaced worker beside two full followers has the same effect.
+Found by the independent tester `ledger`, a model. After a handover or a new worker, all replicas served one forecast for as long as the disks were
+full (`ledger/full_disks_freeze_origin.py`). Voters that restarted on full disks served nothing (`ledger/restart_on_full_disk.py`).
 
-**Cause.** A new engine publishes nothing before its first step is committed, and the trainer hands over although no majority can write another step. An engine that keeps running moves the origin while it waits.
+**Cause.** An engine publishes only after its first committed step, and an election needs writes too. Only a site without replicas had a reserve for
+that.
 
-**Test.** tests/end_to_end/test_full_replicas.py: `test_new_worker_moves_the_origin_without_a_commit`. The script is `journal/experiments/finds/ledger/full_disks_freeze_origin.py`.
+**Fix.** Each replica reserves space for its log, and releases it when a write fails while an epoch or a new worker has no committed step.
+
+**Cost.** 1 MB and twice the model's size on each disk. Many elections on full disks can use the reserve up.
+
+**Test.** tests/replica/test_log_reserve.py.
+
+**Rejected.** Serving the last committed step from the new engine: after a worker's restart the log's last step is not committed, so the engine would
+need two sets of weights.

@@ -1,9 +1,13 @@
-# QA5: A site's only voter is never elected after a move to another disk
+# QA5: A site's only voter never serves after its directory is copied to another disk
 
-State: open
+State: partly fixed
 
-Found by the independent tester `ledger`, a model. After its stopped directory was copied and deleted, the voter and its serving-only replica answered 503 until `replica recover`.
+Found by the independent tester `ledger`, a model. `ledger/moved_sole_voter_never_serves.py` showed it.
 
-**Cause.** A copied log has another seal, which makes it `SUSPECT` even if the witness confirms its last write. `is_quorum` elects an only voter only if it is `ADMITTED`, since an old copy cannot know that other voters have joined.
+**Cause.** Any copy counted as possibly old, and only another voter can clear that.
 
-**Test.** tests/end_to_end/test_moved_voter.py: `test_only_voter_serves_from_a_current_copy`. The script is `journal/experiments/finds/ledger/moved_sole_voter_never_serves.py`.
+**Fix.** A copy whose last write the witness confirms counts like a disk after a reboot.
+
+**Cost.** A copy on another machine, or after a reboot, still needs `replica recover`, whose consent is the only evidence that it is the newest.
+
+**Test.** tests/storage/replica_log/test_replica_log.py: `test_copy_that_the_witness_confirms_is_admitted`.

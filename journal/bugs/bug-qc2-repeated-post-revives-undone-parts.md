@@ -1,9 +1,13 @@
-# QC2: A repeated post stores the parts that 0.5.0 has undone
+# QC2: After an upgrade, a repeated post stores parts that 0.5.0 has undone
 
-State: open
+State: fixed
 
-Found by the independent tester `tools`, a model. The undone readings returned after the upgrade.
+Found by the independent tester `tools`, a model. `tools/repeated_post_revives_undone_parts.py` showed it.
 
-**Cause.** A legacy request is applied again wherever no layer of its period exists, and the undo of 0.5.0 erased the parts.
+**Cause.** A request of an earlier release is applied again where no layer shows its values, and that release's undo had erased the parts.
 
-**Test.** tests/compatibility/test_earlier_releases.py: `test_repeated_post_stores_no_part_that_was_undone_before_the_upgrade`. The scripts are in [experiments/finds/tools](../experiments/finds/tools/FINDS.md).
+**Fix.** Such a request stores nothing while its change is undone, and is answered as superseded.
+
+**Cost.** None.
+
+**Test.** tests/storage/readings/test_state_machine.py: `test_repeated_request_of_an_earlier_release_revives_no_undone_part`.

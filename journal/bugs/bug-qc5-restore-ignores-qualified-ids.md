@@ -1,9 +1,14 @@
-# QC5: A backup with qualified ids replaces the corrections of an older directory
+# QC5: A restore takes a backup's qualified ids for gaps
 
-State: open
+State: fixed
 
-Found by the independent tester `tools`, a model. The restore reported no difference.
+Found by the independent tester `tools`, a model. In a directory from before `--qualify-ids`, it reported no difference, and the backup's values later
+replaced corrections (`tools/restore_ignores_qualified_ids.py`).
 
-**Cause.** `find_stored_aliases` returns nothing for a site without aliases, so the qualified columns count as gaps.
+**Cause.** Ids were matched only if the site itself had qualified them.
 
-**Test.** tests/cli/test_command_sequences.py: `test_backup_with_qualified_ids_replaces_no_correction_of_an_older_directory`. The scripts are in [experiments/finds/tools](../experiments/finds/tools/FINDS.md).
+**Fix.** A restore into a site with plain ids renames the backup's qualified ones.
+
+**Cost.** None.
+
+**Test.** tests/storage/backup/test_backup.py: `test_backup_with_qualified_ids_differs_from_a_store_without_them`.

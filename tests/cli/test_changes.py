@@ -459,3 +459,15 @@ def test_finalize_ends_the_undo_period_and_changes_no_reading(site):
     assert export_readings(site) == before
     with closing(ReadingStore(site / "state", 60)) as store, store.open_records() as records:
         assert not (records.count_keys(b"l") or records.count_keys(b"u"))
+
+
+def test_printed_undo_of_a_redo_keeps_the_repetitions_of_other_posts(site):
+    change_id = post_first_minute(site, ("a", 77), ("a", 77), ("b", 77), ("b", 77))[0]
+    invoke_command("undo", site, change_id, "--repeated=undo")
+    before = export_readings(site)
+    output = invoke_command("redo", site, "--since=2000-01-01")
+    redone = export_readings(site)
+    output = run_printed_command(output)
+    assert export_readings(site) == before != redone
+    run_printed_command(output)
+    assert export_readings(site) == redone

@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import tomllib
+from datetime import UTC, datetime
 from unittest.mock import Mock
 
 import pytest
@@ -16,11 +17,17 @@ from splitcast.admin.document_editing import edit_settings
 from splitcast.cli.settings import apply_settings, print_settings
 from splitcast.errors import InputError
 from splitcast.region.documents import DOCUMENT_NAMES
+from splitcast.replica import documents
 from splitcast.replica.document_cache import list_ignored_files, read_cached_values
 from splitcast.replica.role import ReplicaRole
 from splitcast.replication import configuration as configuration_module
 from splitcast.server.configuration_loader import ConfigurationLoader
-from splitcast.settings.annotations import decode_annotations, encode_annotations, read_annotations
+from splitcast.settings.annotations import (
+    Annotation,
+    decode_annotations,
+    encode_annotations,
+    read_annotations,
+)
 from splitcast.settings.site_configuration import load_site_configuration, read_settings
 from splitcast.storage.backup.backup_file import create_backup, open_backup, restore_backup
 from tests.support.cluster import create_two_site_region
@@ -154,6 +161,7 @@ def test_change_of_another_document_outdates_no_copy(directories):
         ("region.toml", "interval_s = 60", "interval_s = 300"),
         ("region.toml", r'(?<=[."])a\b(?=["\]])', "c"),
         ("card.toml", 'site_id = "a"', 'site_id = "b"'),
+        ("card.toml", r"detectors = \[", 'detectors = ["new", "new",'),
         ("annotations.toml", r"\Z", "[[annotations]]"),
         ("sources.toml", r"\Z", "loops = 1"),
     ],
@@ -283,3 +291,11 @@ def test_large_annotations_are_encoded_within_two_seconds():
     finally:
         signal.setitimer(signal.ITIMER_VIRTUAL, 0)
         signal.signal(signal.SIGVTALRM, previous_handler)
+
+
+def test_annotations_with_one_id_both_stay():
+    start = datetime(2027, 1, 8, tzinfo=UTC)
+    first = Annotation(id="x", kind="closure", start=start, end=start, detectors=("a0",))
+    content = encode_annotations([first, replace(first, detectors=("a1",))])
+    values = documents.decode_file("annotations.toml", content)
+    assert documents.encode_file("annotations.toml", values) == content

@@ -4,12 +4,19 @@ import ssl
 import threading
 from contextlib import closing, suppress
 from functools import partial
+from unittest.mock import Mock
 
+import numpy as np
 import pytest
 import uvloop
 
 from splitcast.region.certificates import generate_peer_identity
 from splitcast.replica import keys, link
+from splitcast.replica.link import ReplicaLink
+from splitcast.replica.links import ReplicaLinks
+from splitcast.replication.log import Log, VoteRecord, build_first_base
+from splitcast.replication.messages import Append, Entry, Group, Step
+from splitcast.schema.array_updates import add_change, freeze_array
 from splitcast.settings.replica_settings import REPLICATION_IDENTITY_FILE, ReplicaSettings
 
 TCP_REPAIR = 19
@@ -78,3 +85,28 @@ def test_idle_link_notices_that_its_peer_has_dropped_the_connection():
             uvloop.run(drop_connection(listener))
         except PermissionError:
             pytest.skip("TCP_REPAIR needs CAP_NET_ADMIN")
+
+
+@pytest.mark.parametrize("has_base", [True, False])
+def test_first_step_of_a_trainer_refers_to_the_followers_last_one(has_base):
+    weights = freeze_array(np.zeros(100_000, np.float32))
+    updated = add_change(weights, np.ones(400, np.float32), stride=250)
+    steps = [Step(x, (b"forecast",), (b"header", y.base)) for x, y in enumerate([weights, updated])]
+    log = Log(VoteRecord(2), build_first_base(Group()), [Entry(1, step=steps[0])], 2, None)
+    sender, receiver, received = ReplicaLink(), ReplicaLink(), []
+    sender._transport = Mock(is_closing=bool, get_write_buffer_size=int)
+    receiver._transport, receiver._receive_message = Mock(), received.append
+    sender.get_step = log.get_step
+    if has_base:
+        receiver.get_step = log.get_step
+    links = ReplicaLinks.__new__(ReplicaLinks)
+    links._log, links._members, links._base_steps, links.bytes_sent = log, {}, {}, 0
+    links._find_route = lambda *_: sender
+    entries = [Entry(2, step=steps[1])]
+    message = Append(2, 0.0, 1, (1, 1), 3, entries, 3, 2, False, 0, 0, False, 0, 0.0)
+    links.send_messages([("r2", message)], {})
+    assert links.bytes_sent < 2000
+    receiver.data_received(sender._transport.write.call_args[0][0])
+    assert [each.entries for each in received] == [entries] * has_base
+    assert receiver._transport.abort.called != has_base
+    assert links._add_base_step("r2", message).base_step is None  # as on the next connection

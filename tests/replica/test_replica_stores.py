@@ -73,8 +73,9 @@ def test_snapshot_replaces_a_corrupt_checkpoint_store_and_has_the_screening_stat
     with pytest.raises(CorruptStoreError):
         checkpoints.verify_content()
     (tmp_path / "r1/screening.msgpack").write_bytes(b"state")
-    source.create_snapshot("snapshot", 2)
-    (tmp_path / "r1" / TRANSFER_DIRECTORY).rename(tmp_path / "r2" / TRANSFER_DIRECTORY)
+    directory = tmp_path / "r2" / TRANSFER_DIRECTORY / "snapshot"
+    source._readings.environment.copy_snapshot(directory / "readings")
+    (directory / "header").write_bytes(source.build_snapshot_header(2)[1])
     target.run_job(InstallSnapshot("snapshot"))
     assert (checkpoints.directory / "lock.mdb").exists()  # a start on a full disk needs it
     assert checkpoints.verify_content() == 2

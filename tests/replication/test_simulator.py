@@ -12,7 +12,6 @@ import pytest
 from splitcast.replication import election, follower, handover, leader, log
 from splitcast.replication.access import AccessGrantor
 from splitcast.replication.applier import Retention
-from splitcast.replication.configuration import ConfigurationChange
 from splitcast.replication.follower import Follower
 from splitcast.replication.handover import Succession
 from splitcast.replication.health import CommitDelays
@@ -798,8 +797,7 @@ def test_stalling_workers_cause_no_election_while_all_replicas_load():
 
 def commit_edits(site, replica, edits):
     def add_request(core, now):
-        change = ConfigurationChange(f"edit-{now}", core.node.access.configuration.version, edits)
-        site.clients._send_request(core, change.change_id, change, (bool, bool), now)
+        site.clients._change_configuration(core, lambda _: edits, bool, now)
 
     site.run_core(replica, replica.core, add_request)
 
@@ -853,3 +851,21 @@ def test_replica_knows_that_its_clock_is_wrong_until_it_is_right(index):
     assert list_verdicts() == [index == 0, index == 1]
     run_until(14)
     assert list_verdicts() == [False, False]
+
+
+def test_corrupt_replica_installs_a_snapshot_that_its_log_would_outrun(monkeypatch):
+    monkeypatch.setattr(driver, "Retention", lambda *_: Retention(1, 3))
+    site, run_until, (_, corrupt, _) = start_site()
+    applier, fetch_times = corrupt.core.applier, []
+    end_fetch = applier.end_fetch
+
+    def delay_fetch(snapshot, _):
+        fetch_times.append(site.time)
+        site.call_at(
+            site.time + 6,
+            partial(site.run_core, corrupt, corrupt.core, lambda _, now: end_fetch(snapshot, now)),
+        )
+
+    applier.end_fetch, applier.is_corrupt = delay_fetch, True
+    run_until(13)
+    assert not applier.is_corrupt and len(fetch_times) == 1

@@ -37,3 +37,8 @@ def test_a_periodic_pass_waits_for_the_forecasts_of_a_post(monkeypatch, write_ag
     passes._wait_for_change(maintenance.MAX_PERIOD_S)
     delay_s = sum(call.args[1] for call in wait_for_signal.mock_calls) - maintenance.MAX_PERIOD_S
     assert 5 <= delay_s <= 10 if is_delayed else delay_s == 0
+
+
+def test_first_retention_is_due_within_ten_minutes():
+    passes = maintenance.Maintenance(*(MagicMock() for _ in range(5)))
+    assert passes._retention_time - time.monotonic() <= 600

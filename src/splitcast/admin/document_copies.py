@@ -6,6 +6,7 @@ copy applies only to the state from which it was printed.
 
 import codecs
 import re
+from collections import Counter
 from pathlib import Path
 
 import msgspec
@@ -17,7 +18,7 @@ from splitcast.errors import InputError
 from splitcast.region.certificates import read_certificate
 from splitcast.region.documents import DOCUMENT_NAMES, PUBLIC_NAMES, get_document_directory
 from splitcast.region.fingerprints import compute_fingerprint
-from splitcast.region.manifest_file import MANIFEST_FILE
+from splitcast.region.manifest_file import MANIFEST_FILE, validate_site
 from splitcast.region.membership import CARD_FILE, read_card
 from splitcast.region.parameters import validate_parameter_change
 from splitcast.replica import documents
@@ -144,6 +145,9 @@ def _validate_document(directory: Path, files: Path, candidate: Path, name: str)
         parse_model_settings(settings.model, directory)
     elif name == CARD_FILE:
         card = read_card(candidate / name)
+        validate_site(card.site_id, card.build_entry())
+        if repeated_ids := [key for key, count in Counter(card.detectors).items() if count > 1]:
+            raise InputError(f"{name} lists detector {repeated_ids[0]!r} twice")
         own = compute_fingerprint(read_certificate(candidate / IDENTITY_FILE))
         if card.site_id != site_id or own not in map(compute_fingerprint, card.certificates):
             raise InputError(f"{name} must keep site_id {site_id!r} and this site's certificate")

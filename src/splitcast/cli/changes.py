@@ -262,19 +262,24 @@ def undo_changes(
         planner = editor.planner
         changes, name = _select_changes(planner, configuration, change_ids, since, until)
         repeated_count = 0
-        if not repeated:
+        if not repeated and switched_after is None:
             operations = planner.plan_repetition_reversal(changes)
             repeated_count = editor.run_operations(operations, dry_run=True).overwritten
         problem = f"later writes have repeated {repeated_count:,} overwriting values of {name}"
         if repeated_count and not dry_run:
             repeated = _ask_about_repetitions(problem)
-        stamp, switched = (
-            editor.store.get_stamp(),
-            planner.select_switched(changes, True, switched_after),
-        )
+        stamp = editor.store.get_stamp()
+        switched = planner.select_switched(changes, True, switched_after)
         result = editor.run_operations(planner.plan_reversal(switched, True), dry_run)
+        if switched_after is not None:  # it reverses a redo, which may have undone these
+            reversals = planner.list_repetition_reversals(changes)
+            reversals = planner.select_switched(reversals, False, switched_after)
+            result += editor.run_operations(planner.plan_reversal(reversals, False), dry_run)
         if repeated == "undo":
-            result += editor.run_operations(planner.plan_repetition_reversal(changes), dry_run)
+            operations = planner.plan_repetition_reversal(
+                changes if switched_after is None else switched
+            )
+            result += editor.run_operations(operations, dry_run)
     options = [f"--switched-after={stamp}"] * (len(switched) < len(changes))
     command = _format_command("redo", directory, changes, options)
     _print_reversal("Undid", name, result, dry_run, command)
@@ -302,18 +307,15 @@ def redo_changes(
     with open_editor(configuration) as editor:
         planner = editor.planner
         changes, name = _select_changes(planner, configuration, change_ids, since, until)
-        stamp, switched = (
-            editor.store.get_stamp(),
-            planner.select_switched(changes, False, switched_after),
-        )
+        stamp = editor.store.get_stamp()
+        switched = planner.select_switched(changes, False, switched_after)
         result = editor.run_operations(planner.plan_reversal(switched, False), dry_run)
         reversals = planner.select_switched(planner.list_repetition_reversals(changes), True)
         reversals = [item for item in reversals if item.stamp > (switched_after or 0)]
         selected_ids = {change.change_id for change in changes}
         covered = [item for item in reversals if selected_ids.issuperset(item.reverted_ids)]
         result += editor.run_operations(planner.plan_reversal(covered, True), dry_run)
-    options = [f"--switched-after={stamp}"] * (len(switched) < len(changes))
-    options += ["--repeated=undo"] * bool(covered)
+    options = [f"--switched-after={stamp}"] * (len(switched) < len(changes) or bool(covered))
     command = _format_command("undo", directory, changes, options)
     _print_reversal("Redid", name, result, dry_run, command)
     for change in (item for item in reversals if item not in covered):

@@ -92,9 +92,11 @@ class CheckpointEncoder:
     one comes last; otherwise all arrays behind it would be sent and logged whole.
     """
 
-    def __init__(self) -> None:
-        self._coder = PartsCoder()
-        self._arrays: dict[str, PackedArray] = {}
+    def __init__(self, previous: Step | None = None) -> None:
+        self._coder = PartsCoder(previous.checkpoint if previous else ())
+        self._arrays: dict[str, PackedArray] = (
+            decode_checkpoint(previous).model_state if previous else {}
+        )
 
     def encode_changes(self, checkpoint: Checkpoint) -> tuple[bytes, ...]:
         arrays = checkpoint.model_state

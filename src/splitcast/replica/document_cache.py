@@ -5,9 +5,10 @@ The card is also exported to the replica's directory, since the operator sends t
 
 import os
 from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
 
-from msgspec import json
+from msgspec import json, toml
 
 from splitcast.region.documents import CACHE_DIRECTORY, CACHE_VERSION_FILE, DOCUMENT_NAMES
 from splitcast.region.membership import CARD_FILE
@@ -34,6 +35,14 @@ class DocumentCache:
         """Return whether the file was written from other values. Any thread may call it."""
         values = documents.group_by_file(configuration.get_values()).get(name, {})
         return values != self._values.get(name, {})
+
+    def lacks_detector_change(self, configuration: Configuration) -> bool:
+        """Like `lacks_change`, for the detectors and the coordinates of the card."""
+        key = documents.FILE_PREFIX + CARD_FILE
+        written, item = self._values.get(CARD_FILE, {}).get(key), configuration.items.get(key)
+        if not (written and item and item.value) or item.value == written:
+            return False
+        return _hash_detectors(written) != _hash_detectors(item.value)
 
     def write_values(self, values: Values, version: Position = (0, 0)) -> None:
         """Rewrite each file that differs from `values`, for whatever reason."""
@@ -86,6 +95,13 @@ def list_ignored_files(directory: Path) -> list[str]:
     """Return the files in a replica's directory that only a site without replicas would read."""
     names = [name for name in DOCUMENT_NAMES if os.path.lexists(directory / name)]
     return [name for name in names if name != CARD_FILE or _has_foreign_card(directory)]
+
+
+@lru_cache(maxsize=2)
+def _hash_detectors(card: bytes) -> int:
+    """Return a hash of the card's detectors and coordinates."""
+    fields = toml.decode(card)
+    return hash(json.encode([fields.get("detectors"), fields.get("coordinates")]))
 
 
 def _has_foreign_card(directory: Path) -> bool:

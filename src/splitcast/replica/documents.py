@@ -181,4 +181,10 @@ def describe_key(key: str) -> str:
 
 
 def _split_annotations(annotations: tuple[Annotation, ...]) -> Values:
-    return {ANNOTATION_PREFIX + item.id: json.encode(item) for item in annotations}
+    values: Values = {}
+    for item in annotations:
+        key = ANNOTATION_PREFIX + item.id
+        while key in values:  # an entry that was copied by hand applies too
+            key += "+"
+        values[key] = json.encode(item)
+    return values

@@ -15,7 +15,8 @@ from msgspec.structs import replace
 
 from splitcast.errors import InputError
 from splitcast.replica.keys import Chain, decode_chain
-from splitcast.replication.messages import Append, Entry, LeaseGrant, Message
+from splitcast.replication.configuration import Position
+from splitcast.replication.messages import Append, Entry, LeaseGrant, Message, Step
 from splitcast.settings.replica_settings import ReplicaSettings
 from splitcast.storage.common.changed_parts import ChangedPartsCoder
 from splitcast.storage.common.deltas import PartsCoder
@@ -39,6 +40,10 @@ _MESSAGE_DECODER: msgpack.Decoder[Message] = msgpack.Decoder(Message)
 _get_resolver = cache(Resolver)
 
 
+class MissingStepError(ConnectionError):
+    """It ends the connection, and the next one carries the whole step."""
+
+
 class Greeting(Struct, frozen=True):
     purpose: Purpose
     sender: ReplicaSettings
@@ -54,6 +59,8 @@ class ReplicaLink(asyncio.Protocol):
 
     def __init__(self, on_connected: Callable[["ReplicaLink"], object] = lambda _: None) -> None:
         self.peer_chain: Chain = []
+        self.get_step: Callable[[Position], Step | None] = lambda _: None  # from the own log
+        self.step_epoch = 0  # of the last message with a step that was written
         self._on_connected = on_connected
         self._buffer = bytearray()
         self._frames: deque[bytes] = deque()
@@ -96,7 +103,12 @@ class ReplicaLink(asyncio.Protocol):
         while len(buffer) >= (end := LENGTH_SIZE + int.from_bytes(buffer[:LENGTH_SIZE])):
             with memoryview(buffer)[LENGTH_SIZE:end] as frame:
                 if self._receive_message:
-                    self._receive_message(self._decode_message(frame))
+                    try:
+                        message = self._decode_message(frame)
+                    except MissingStepError:
+                        self.abort()
+                        return
+                    self._receive_message(message)
                 else:
                     self._frames.append(bytes(frame))
                     self._state_changed.set()
@@ -159,6 +171,9 @@ class ReplicaLink(asyncio.Protocol):
 
     def _encode_message(self, message: Message) -> bytes:
         if isinstance(message, Append) and message.entries:
+            self._reset_coders(message)
+            if any(entry.step for entry in message.entries):
+                self.step_epoch = message.epoch
             message = replace(message, entries=list(map(self._omit_parts, message.entries)))
         elif isinstance(message, LeaseGrant) and isinstance(message.forecast, tuple):
             changes = self._leased_forecasts.encode_parts(message.forecast)
@@ -168,10 +183,21 @@ class ReplicaLink(asyncio.Protocol):
     def _decode_message(self, frame: bytes | memoryview) -> Message:
         message = _MESSAGE_DECODER.decode(frame)
         if isinstance(message, Append):
+            self._reset_coders(message)
             message.entries[:] = map(self._restore_parts, message.entries)
         elif isinstance(message, LeaseGrant) and isinstance(message.forecast, tuple):
             return replace(message, forecast=self._leased_forecasts.decode_parts(message.forecast))
         return message
+
+    def _reset_coders(self, message: Append) -> None:
+        if message.base_step is None:
+            return
+        if (step := self.get_step(message.base_step)) is None:
+            raise MissingStepError(f"the log lacks the step at {message.base_step}")
+        self._parts = PartsCoder(step.checkpoint)
+        self._step_forecasts = ChangedPartsCoder(
+            step.forecast if isinstance(step.forecast, tuple) else ()
+        )
 
     def _omit_parts(self, entry: Entry) -> Entry:
         if entry.step is None:

@@ -14,6 +14,8 @@ from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from splitcast.region.documents import CACHE_DIRECTORY
 from splitcast.replica import keys
 from splitcast.replica.link import (
@@ -25,7 +27,7 @@ from splitcast.replica.link import (
     ReplicaLink,
     open_link,
 )
-from splitcast.replication.configuration import Configuration
+from splitcast.replication.configuration import Configuration, Position
 from splitcast.replication.log import Log
 from splitcast.replication.messages import (
     Acknowledgment,
@@ -68,6 +70,7 @@ class ReplicaLinks:
         self._senders: dict[str, ReplicaSettings] = {}
         self._inbound: dict[tuple[str, Purpose], ReplicaLink] = {}
         self._outbound: dict[tuple[str, str, int, Purpose], ReplicaLink | deque[Message]] = {}
+        self._base_steps: dict[str, Position | None] = {}  # the last one for each recipient
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def listen(self, listener: socket.socket) -> None:
@@ -90,6 +93,8 @@ class ReplicaLinks:
         for recipient, message in messages:
             route = self._find_route(recipient, message)
             if isinstance(route, ReplicaLink):
+                if isinstance(message, Append) and route.step_epoch != message.epoch:
+                    message = self._add_base_step(recipient, message)
                 batches.setdefault(route, []).append(message)
             elif route is not None:
                 route.append(message)
@@ -144,6 +149,17 @@ class ReplicaLinks:
         removals = keys.Registry({}, self._log.committed_group.removed_names)
         return self._registry.merge_registry(logged).merge_registry(removals)
 
+    def _add_base_step(self, recipient: str, message: Append) -> Append:
+        """Let a new trainer's or connection's first step refer to one that `recipient` has.
+
+        Each base is tried once, since a recipient that has dropped it ends the connection.
+        """
+        if not any(entry.step for entry in message.entries):
+            return message
+        position = self._log.find_step_position(message.first_index)
+        previous, self._base_steps[recipient] = self._base_steps.get(recipient), position
+        return message if position == previous else replace(message, base_step=position)
+
     def _find_route(self, recipient: str, message: Message) -> ReplicaLink | deque[Message] | None:
         purpose: Purpose = "bulk" if is_bulk_message(message) else "control"
         inbound = self._inbound.get((recipient, purpose))
@@ -176,7 +192,7 @@ class ReplicaLinks:
                 with closing(link):
                     link.write_messages(self._build_prevotes(queue))
                 raise ConnectionAbortedError(cause)
-            self._outbound[key] = link
+            self._outbound[key], link.get_step = link, self._log.get_step
             self.bytes_sent += link.write_messages(queue)
             queue.clear()
             await link.deliver_messages(partial(self.receive_message, name))
@@ -223,6 +239,7 @@ class ReplicaLinks:
                 if previous := self._inbound.get((name, greeting.purpose)):
                     previous.abort()
                 self._senders[name], self._inbound[name, greeting.purpose] = greeting.sender, link
+                link.get_step = self._log.get_step
                 try:
                     await link.deliver_messages(partial(self.receive_message, name))
                 finally:

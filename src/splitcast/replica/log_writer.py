@@ -12,8 +12,10 @@ from splitcast.replication.log import Log, Write
 from splitcast.settings.replica_settings import LOG_DIRECTORY
 from splitcast.storage.replica_log.store import ReplicaLogStore
 from splitcast.storage.replica_log.witness import Witness
+from splitcast.storage.steps.reserve import release_space, reserve_model_space
 
 RETRY_DELAY_S = 0.5
+RESERVE_FILE = "log-reserve"
 
 logger = logging.getLogger(__name__)
 
@@ -26,6 +28,9 @@ class LogWriter:
         self.writes: queue.SimpleQueue[Write] = queue.SimpleQueue()
         self._state_directory = state_directory
         self._witness = witness
+        # Without an election and a first step, a site whose disks are full could not serve.
+        self.may_use_reserve = True
+        self._has_reserve = self._is_reserve_released = False
 
     def open_log(self) -> Log:
         """A replica with a corrupt log starts as an empty one."""
@@ -48,9 +53,15 @@ class LogWriter:
                     self._replace_store(corruption)
                 else:
                     self.store.write_log(write)
+                self._has_reserve &= self.error is None  # there may be more space now
                 self.error = None
+                self._reserve_space(write)
                 return corruption is None
             except (StorageError, OSError) as error:
+                if self.may_use_reserve and not self._is_reserve_released:
+                    release_space(self._state_directory, RESERVE_FILE)
+                    self._has_reserve, self._is_reserve_released = False, True
+                    continue
                 if self.error is None:
                     logger.error("replica storage failed", extra={"cause": str(error)})
                 self.error = str(error)
@@ -58,6 +69,13 @@ class LogWriter:
                     self.store.close()
                     corruption = error
                 time.sleep(RETRY_DELAY_S)
+
+    def _reserve_space(self, write: Write) -> None:
+        if self._has_reserve or self.may_use_reserve:
+            return
+        if step := next((entry.step for entry in write.entries if entry.step), None):
+            reserve_model_space(self._state_directory, sum(map(len, step.checkpoint)), RESERVE_FILE)
+            self._has_reserve, self._is_reserve_released = True, False
 
     def _replace_store(self, error: CorruptStoreError) -> None:
         directory = self._state_directory / LOG_DIRECTORY

@@ -212,7 +212,9 @@ def list_local_problems(
 ) -> Iterator[Problem]:
     if transfer_failure and read_monotonic() - transfer_failure[0] < PROBLEM_DURATION_S:
         message = f"replica {name} could not transfer a copy of the stores: {transfer_failure[1]}"
-        remedy = "the trainer and the receiver each need room for a second copy of state/"
+        remedy = (
+            "it continues by itself; the receiver needs room for a second copy of state/readings"
+        )
         yield Problem("replica_transfer_failed", "warning", message, remedy, name)
     refusal = configuration.service.links.key_refusal
     if refusal and read_monotonic() - refusal[0] < PROBLEM_DURATION_S:

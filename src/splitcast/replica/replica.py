@@ -21,7 +21,6 @@ from splitcast.ipc.reconfiguration import apply_access_settings
 from splitcast.ipc.shared_publication import PublicationReader, ServedForecast
 from splitcast.ipc.shared_record import SharedRecord
 from splitcast.region.manifest_file import MANIFEST_FILE
-from splitcast.region.membership import CARD_FILE
 from splitcast.replica import problems
 from splitcast.replica.commands import ChangeReadings, RecordLoss
 from splitcast.replica.configuration_service import ConfigurationService
@@ -52,7 +51,6 @@ from splitcast.storage.replica_log.witness import Witness
 from splitcast.system.clocks import read_monotonic
 from splitcast.system.threads import StartThread
 
-SERVED_DOCUMENTS = (ROUTES_FILE, CARD_FILE)  # from which a server answers without its worker
 FLUSH_TIMEOUT_S = 1.0
 COMMIT_POLL_PERIOD_S = 0.5  # at which a waiting trainer publishes its forecast
 TRAINER_LEASE = struct.Struct("Qd")  # its epoch and expiry, in the record that the worker reads
@@ -296,7 +294,10 @@ class Replica(ForecastSource):
         return decode_detector_table(content.detectors).ids
 
     def find_last_step(self) -> Step | None:
-        return self._service.node.log.find_last_step()
+        """The next `commit_step` is coded as a difference from the result's checkpoint."""
+        step = self._service.node.log.find_last_step()
+        self._checkpoint_coder = PartsCoder(step.checkpoint if step else ())
+        return step
 
     async def commit_step(self, epoch: int, step: Step, command: bytes) -> StepState | None:
         """Return None unless this replica is the trainer of `epoch`.
@@ -409,7 +410,9 @@ class Replica(ForecastSource):
         has_failed = self._service.has_file_error or stall_s > node.timing.progress_timeout_s
         if not (has_failed or configuration.written is None or self._has_seen_other_manifest):
             return False
-        if any(configuration.files.lacks_change(name, committed) for name in SERVED_DOCUMENTS):
+        if configuration.files.lacks_change(
+            ROUTES_FILE, committed
+        ) or configuration.files.lacks_detector_change(committed):
             return True
         is_missing = configuration.files.lacks_change(MANIFEST_FILE, committed)
         status, digest = self._decode_trainer_status(), self._served_configuration.manifest_digest

@@ -133,7 +133,9 @@ class ReplicaRole(RoleListener):
         self._channel.send_notification(Replica.publish_forecast, epoch, changes)
 
     def load(self) -> SavedState:
-        if step := self._channel.call_method(Replica.find_last_step):
+        step = self._channel.call_method(Replica.find_last_step)
+        self._checkpoint_encoder = CheckpointEncoder(step)
+        if step:
             return SavedState(Provenance.SAVED, decode_checkpoint(step))
         return self._checkpoints.load()
 

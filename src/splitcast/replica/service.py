@@ -270,12 +270,15 @@ class ReplicaService:
                 logger.warning("handing over", extra={"successor": recipient, "cause": cause})
         log = self.node.log
         self.links.send_messages(ready.messages, log.committed_group.members | log.group.members)
+        self.log_writer.may_use_reserve = log.awaits_first_step()
         if ready.write:
             self.log_writer.writes.put(ready.write)
         if ready.job:
             self._start_job(ready.job)
         if ready.snapshot_source:
             self.links.start_task(self._fetch_snapshot(ready.snapshot_source))
+        elif self._snapshots.has_files and not self.core.applier.may_need_snapshot:
+            self._snapshots.discard_snapshot()
         for outcome in ready.outcomes:
             if waiter := self._outcomes.pop(outcome.request_id, None):
                 waiter.set_result(outcome)

@@ -50,7 +50,6 @@ TRANSFER_DIRECTORY = "transfers"
 PRESERVED_DIRECTORY = "diverged"
 HEADER_FILE = "header"
 READINGS_FILE = f"readings/{DATA_FILE}"
-SNAPSHOT_FILES = (HEADER_FILE, READINGS_FILE)
 STATE_FILES = (SCREENING_FILE, LOSS_FILE)  # what a replica cannot derive from the stores
 STORE_ERRORS = (StorageError, StoreRemovedError, OSError, MemoryError)  # of one replica alone
 
@@ -119,12 +118,9 @@ class StoreAccess:
         self._checkpoints.verify_content()
         self._readings.verify_content()
 
-    def create_snapshot(self, name: str, applied_index: int) -> int:
-        """Write a verified copy to the transfer directory. Return its index in the log."""
-        directory, checkpoints = (
-            self._state_directory / TRANSFER_DIRECTORY / name,
-            self._checkpoints,
-        )
+    def build_snapshot_header(self, applied_index: int) -> tuple[int, bytes]:
+        """Return a snapshot's index in the log, and the content of its HEADER_FILE."""
+        checkpoints = self._checkpoints
         with self._lock:
             self._applied_index = max(self._applied_index, applied_index)
             mark = self._flush_step()
@@ -132,10 +128,7 @@ class StoreAccess:
         for file_name in STATE_FILES:
             with suppress(FileNotFoundError):
                 header.files[file_name] = (self._state_directory / file_name).read_bytes()
-        self._readings.environment.copy_snapshot((directory / READINGS_FILE).parent)
-        self._verify_readings(directory)
-        replace_file(directory / HEADER_FILE, add_checksum(msgpack.encode(header)), PRIVATE_MODE)
-        return mark.index
+        return mark.index, add_checksum(msgpack.encode(header))
 
     def _apply_entries(self, first_index: int, entries: list[Entry]) -> dict[str, bytes]:
         """Return the first result of each command id."""

@@ -85,6 +85,16 @@ class Applier:
     def has_lost_stores(self) -> bool:
         return self._log.mark is None or (self._has_worker and self.applied_index is None)
 
+    @property
+    def may_need_snapshot(self) -> bool:
+        """Whether a snapshot is in use, or the next leader may have to complete it."""
+        node = self._node
+        is_current = node.leader or (
+            node.follower and node.follower.has_caught_up and not node.follower.needs_snapshot
+        )
+        is_used = self._is_fetching or self.snapshot or isinstance(self._job, InstallSnapshot)
+        return bool(is_used or self.is_corrupt or self.has_lost_stores or not is_current)
+
     def has_applied(self, index: int) -> bool:
         """Return whether the stores have every command of a client up to `index`."""
         if self.applied_index is None or self._scanned_index < index:
@@ -265,6 +275,8 @@ class Applier:
             ),
             default=math.inf,
         )
+        if self._is_fetching or self.snapshot:  # the log must still reach that snapshot
+            needed_index = 0
         index, byte_count = min(applied_index, log.durable_index), 0
         while index > log.base.index:
             byte_count += log.get_entry(index).count_retained_bytes()

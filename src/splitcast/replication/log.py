@@ -101,7 +101,9 @@ class Log:
         self._unwritten_index = self.last_index + 1
         self._is_changed = False
         self._write: Write | None = None
-        self._committed_step_index = 0
+        self._committed_step_index = self._committed_step_epoch = 0
+        self._last_step_index = 0
+        self._pending_step_count = 0  # that were appended since all steps were last committed
 
     @property
     def last_index(self) -> int:
@@ -194,6 +196,23 @@ class Log:
         """None means that the last step is in the site's checkpoint store."""
         return next((entry.step for entry in reversed(self._entries) if entry.step), None)
 
+    def find_step_position(self, end_index: int) -> Position | None:
+        """Return that of the last entry before `end_index` that still has its step."""
+        first_index = max(self._committed_step_index, self.base.index + 1)
+        indexes = range(min(end_index - 1, self.last_index), first_index - 1, -1)
+        return next((self.get_position(x) for x in indexes if self.get_entry(x).step), None)
+
+    def get_step(self, position: Position) -> Step | None:
+        has_entry = position[1] > self.base.index and self.get_position(position[1]) == position
+        return self.get_entry(position[1]).step if has_entry else None
+
+    def awaits_first_step(self) -> bool:
+        """Return whether a new trainer or worker has yet to commit a step, and so cannot publish.
+
+        A worker waits for the commit of each step, so only its successor adds a second one.
+        """
+        return self._committed_step_epoch < self.vote.epoch or self._pending_step_count > 1
+
     def build_base(self, index: int) -> Base:
         position = self.get_position(index)
         assert position is not None
@@ -211,6 +230,8 @@ class Log:
             return
         self._truncate_entries(index)
         self._entries.append(entry)
+        if entry.step:
+            self._last_step_index, self._pending_step_count = index, self._pending_step_count + 1
         self.uncommitted_byte_count += entry.count_retained_bytes()
         self.byte_count += entry.count_retained_bytes()
         if entry.group:
@@ -243,7 +264,9 @@ class Log:
                 offset = self._committed_step_index - self.base.index - 1
                 if offset >= 0:
                     self._entries[offset] = replace(self._entries[offset], step=None)
-                self._committed_step_index = index
+                self._committed_step_index, self._committed_step_epoch = index, entry.epoch
+                if index >= self._last_step_index:
+                    self._pending_step_count = 0
 
     def drop_entries(self, last_index: int) -> None:
         """The site's stores must durably hold the effect of all entries up to `last_index`."""

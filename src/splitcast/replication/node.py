@@ -147,7 +147,10 @@ class Node:
             return None
         self._step_time = leader.step_time = now
         index = leader.append_entry(Entry(epoch, command, step=step))
-        leader.commit_delays.observe_step(index, self.log.uncommitted_byte_count, now)
+        byte_count = self.log.uncommitted_byte_count
+        if self.log.awaits_first_step():  # a follower that lacks its predecessor gets all of it
+            byte_count += sum(map(len, step.checkpoint))
+        leader.commit_delays.observe_step(index, byte_count, now)
         return index
 
     def publish_forecast(self, epoch: int, publication: LeasedForecast, now: float) -> None:

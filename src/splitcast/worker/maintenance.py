@@ -38,6 +38,7 @@ MIN_POST_AGE_S = 5.0
 RETRY_DELAY_S = 2.0
 PASS_PAUSE_FACTOR = 2.0  # of its duration
 RETENTION_PERIOD_S = 3600
+FIRST_RETENTION_SHARE = 0.1  # of that period, so that it also runs at a site that restarts often
 # Preparing a set of batches leaves 2 MB free in the heap. A release repeats their page faults.
 MEMORY_RELEASE_PERIOD_S = 5.0
 READING_STORE_FAILED = Problem(
@@ -61,7 +62,7 @@ class Maintenance:
         self._failures: defaultdict[str, dict[str, Problem]] = defaultdict(dict)  # by thread
         self._pass_event = threading.Event()
         self._release_time = 0.0
-        self._retention_time = time.monotonic() + RETENTION_PERIOD_S
+        self._retention_time = time.monotonic() + FIRST_RETENTION_SHARE * RETENTION_PERIOD_S
 
     def list_threads(self) -> dict[str, Callable[[], None]]:
         return {

@@ -776,3 +776,26 @@ def test_restore_keeps_which_readings_of_a_chunk_are_exempt(site, tmp_path):
         operations = ChangePlanner(store, 1).plan_retention(START + 86_400, time.time() + 1e7)
         run_operations(store.apply_operation, operations)
     assert read_flows(site / "state") == {2: 6}
+
+
+def test_backup_with_qualified_ids_differs_from_a_store_without_them(site, tmp_path):
+    other = shutil.copytree(site, tmp_path / "other")
+    with closing(ReadingStore(other / "state", 60)) as store:
+        post = plan_post(create_block([2], ["north/a"], flow=6))
+        store.apply_operation(replace(post, aliases={"a": "north/a"}))
+    write_flow(site, [0], 9)
+    assert restore_and_compare(create_backup(other, tmp_path)[0], site) == {0: (9, 5)}
+    with closing(ReadingStore(site / "state", 60)) as store:
+        assert get_cells(*store.read_blocks()) == {(0, "a"): 9, (1, "a"): 5, (2, "a"): 6}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="QC8: a restore copies every key")
+def test_repeated_post_stores_what_a_rolled_back_store_never_got(site, tmp_path):
+    post = replace(plan_post(create_block([0], flow=9)), request_id="key")
+    other = shutil.copytree(site, tmp_path / "other")
+    with closing(ReadingStore(other / "state", 60)) as store:
+        store.apply_operation(post)
+    restore_backup(create_backup(other, tmp_path)[0], site)
+    with closing(ReadingStore(site / "state", 60)) as store:
+        store.apply_operation(post)
+    assert read_flows(site / "state")[0] == 9

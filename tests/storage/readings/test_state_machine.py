@@ -17,6 +17,7 @@ from splitcast.storage.readings.changes import (
 from splitcast.storage.readings.operations import (
     MergeRecords,
     OperationResult,
+    RequestRecord,
     StoreReadings,
     decode_operation,
     encode_operation,
@@ -582,3 +583,16 @@ def test_undo_covers_an_import_that_ends_after_its_change_was_read(store):
     run_operations(store.apply_operation, operations)
     run_operations(store.apply_operation, planner.plan_reversal(change, True))
     assert read_cells(store) == {}
+
+
+def test_repeated_request_of_an_earlier_release_revives_no_undone_part(store):
+    post_block(store, create_block([0], flow=10))
+    change_id = post_block(store, create_block([0], flow=80)).change_id
+    revert_change(store, change_id)
+    stamp = store.get_stamp()
+    with store.open_records(is_read_only=False) as stored:  # that release's undo erased the parts
+        stored.write_request("key", RequestRecord(change_id=change_id, stamp=stamp))
+        stored.write_metadata()
+    parts = ReadingParts(30, create_flows({(START, "a"): 40, (START + 30, "a"): 40}))
+    assert post_block(store, create_block([]), parts=(parts,), request_id="key").is_superseded
+    assert read_cells(store) == {(0, "a"): 10}

@@ -248,3 +248,19 @@ def test_read_is_repeated_if_a_commit_overwrites_its_step_log(tmp_path, monkeypa
         monkeypatch.setattr(StepLog, "read_entries", read_entries_during_commit)
         with store.begin_read() as records:
             assert records.logged_changes == {b"key": add_checksum(b"new")}
+
+
+@pytest.mark.parametrize("is_outdated", [False, True])
+def test_copy_that_the_witness_confirms_is_admitted(tmp_path, is_outdated):
+    with closing(Witness(bytes(tmp_path))) as witness:
+        with closing(ReplicaLogStore(tmp_path / "state", witness)) as store:
+            for _ in range(1 + is_outdated):
+                shutil.rmtree(tmp_path / "copy", ignore_errors=True)
+                shutil.copytree(tmp_path / "state", tmp_path / "copy")
+                store.reset_log(ADMITTED, build_first_base(Group()), StoreMark(1))
+        if not is_outdated:
+            shutil.copytree(tmp_path / "state", tmp_path / "copy", dirs_exist_ok=True)
+        with closing(ReplicaLogStore(tmp_path / "copy", witness)) as store:
+            standing = store.load_log().vote.standing
+        witness.path.unlink()
+    assert standing is (Standing.SUSPECT if is_outdated else Standing.ADMITTED)

@@ -23,7 +23,7 @@ from splitcast.storage.backup.restoration import DESCRIPTION_PREFIX, ChunkCompar
 from splitcast.storage.backup.salvage import LossError, Losses, salvage_store
 from splitcast.storage.common.environment import DATA_FILE, has_store, replace_data_file
 from splitcast.storage.common.lock import lock_store
-from splitcast.storage.readings.aliases import find_stored_aliases
+from splitcast.storage.readings.aliases import find_restored_aliases
 from splitcast.storage.readings.changes import OperationWriter
 from splitcast.storage.readings.chunks import EMPTY_BLOCK
 from splitcast.storage.readings.loss_report import REPORT_FILES, Loss, read_loss, save_loss
@@ -78,7 +78,7 @@ class StoreRestore:
         """Fill the gaps of `store` through `writer`. Without one, only count them."""
         configuration, result = self._configuration, ReadingsResult()
         result.source_version = store.get_version()
-        aliases = find_stored_aliases(configuration, _read_compared_layers(store, self._backup))
+        aliases = find_restored_aliases(configuration, _read_compared_layers(store, self._backup))
         expiry_end = store.compute_expiry_end(configuration.settings.retention_days)
         restoration = Restoration(store, self._backup, aliases, expiry_end)
         result.filled = restoration.fill_gaps(

@@ -4,10 +4,10 @@ from collections.abc import Sequence
 
 
 class ChangedPartsCoder:
-    """A decoder must see all results of one encoder, in order. The first has every part."""
+    """A decoder must see all results of one encoder, in order. Both begin with `previous`."""
 
-    def __init__(self) -> None:
-        self._parts: Sequence[bytes] = ()
+    def __init__(self, previous: Sequence[bytes] = ()) -> None:
+        self._parts = previous
 
     def encode_parts(self, parts: Sequence[bytes]) -> tuple[bytes, ...]:
         """Return one byte per part, which is 1 if it has changed, and then the changed parts."""

@@ -41,8 +41,9 @@ class PartsCoder:
     The first part is a record. The decoder must see all of the encoder's results in order.
     """
 
-    def __init__(self) -> None:
-        self._parts: dict[int, bytes] = {}
+    def __init__(self, previous: Sequence[bytes] = ()) -> None:
+        """An encoder and its decoder need the same `previous` parts."""
+        self._parts = dict(enumerate(previous))
         self._legacy_decoders: dict[int, DeltaDecoder] = {}
 
     def encode_parts(self, parts: Sequence[bytes], record_count: int = 0) -> tuple[bytes, ...]:

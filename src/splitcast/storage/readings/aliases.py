@@ -22,6 +22,18 @@ def find_stored_aliases(
     return extend_aliases(configuration, stored_ids)
 
 
+def find_restored_aliases(
+    configuration: SiteConfiguration, blocks: Iterable[ReadingBlock]
+) -> dict[str, str]:
+    """Like `find_stored_aliases`, but a backup may have ids that the site has yet to qualify."""
+    if configuration.detector_aliases:
+        return find_stored_aliases(configuration, blocks)
+    prefix = f"{configuration.site_id}/"
+    stored_ids = {key for block in blocks for key in block.detector_ids if key.startswith(prefix)}
+    own_ids = configuration.manifest.sites[configuration.site_id].detectors
+    return {key: key.removeprefix(prefix) for key in sorted(stored_ids.difference(own_ids))}
+
+
 def extend_aliases(configuration: SiteConfiguration, stored_ids: Iterable[str]) -> dict[str, str]:
     """Return the configuration's aliases, and those of the retired detectors in `stored_ids`."""
     site_id = configuration.site_id

@@ -148,6 +148,8 @@ class StateMachine:
         is_legacy = (
             not earlier.operation_count if earlier else operation.legacy_position is not None
         )
+        if earlier and is_legacy and self._is_undone(earlier.change_id):  # its parts left no trace
+            return replace(earlier.get_result(), is_superseded=True)
         request = earlier or RequestRecord(
             stamp=(operation.stamp or self._metadata.stamp) | POST_BIT,
             rows_digest=operation.rows_digest,
@@ -191,6 +193,13 @@ class StateMachine:
             records.write_request(request_id, request := request.add_result(result))
             result = request.get_result()
         return result if earlier or operation.stamp is None else replace(result, stamp=stamp)
+
+    def _is_undone(self, change_id: str | None) -> bool:
+        records = self._records
+        change = change_id and (
+            records.read_change(change_id) or records.read_final_change(change_id)
+        )
+        return bool(change and change.is_undone)
 
     def _answer_duplicate(self, operation: StoreReadings, first: RequestRecord) -> OperationResult:
         interval_s = self._interval_s

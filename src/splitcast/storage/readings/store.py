@@ -1,6 +1,7 @@
 """The durable store of a site's readings. `records.py` describes its format."""
 
 import math
+import mmap
 import os
 import shutil
 import threading
@@ -8,6 +9,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
+from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
@@ -54,6 +56,8 @@ from splitcast.storage.readings.state_machine import StateMachine
 from splitcast.system.files import PRIVATE_MODE, replace_file
 
 MIN_MAP_SIZE, MAX_MAP_SIZE = 64 << 30, 2 << 40
+MAX_MAP_COUNT = 4  # of stores that one process may have open, as in a restore
+MAX_ADDRESS_SPACE = MAX_MAP_COUNT * MAX_MAP_SIZE
 MAX_USED_SHARE = 7 / 8  # of the map; the rest is for retention, undos and fragmentation
 MAX_CHUNKS_PER_TRANSACTION = 45  # one day of 1-minute readings
 MAX_READINGS_PER_TRANSACTION = 350_000  # 4.2 MB with three quantities
@@ -414,7 +418,20 @@ def compute_map_size(directory: Path) -> int:
     """Return a size at which the store can fill the file system of `directory`, even if absent."""
     existing = next(path for path in (directory, *directory.parents) if os.path.exists(path))
     size_gib = math.ceil(shutil.disk_usage(existing).total / MAX_USED_SHARE / (1 << 30))
-    return min(max(size_gib << 30, MIN_MAP_SIZE), MAX_MAP_SIZE)
+    return min(
+        max(size_gib << 30, MIN_MAP_SIZE), MAX_MAP_SIZE, _measure_address_space() // MAX_MAP_COUNT
+    )
+
+
+@cache
+def _measure_address_space() -> int:
+    """Return a size that one mapping can have. Some arm64 kernels give a process only 512 GiB."""
+    size = MAX_ADDRESS_SPACE
+    while size > MAX_MAP_COUNT * MIN_MAP_SIZE:
+        with suppress(OSError), mmap.mmap(-1, size, mmap.MAP_PRIVATE, prot=0):
+            break
+        size //= 2
+    return size
 
 
 def _select_unexpired_readings(records: Records, index: int, chunk: Chunk) -> Chunk | None:

@@ -80,7 +80,7 @@ class ReplicaLogStore:
         self._seal = read_seal(self._seal_path)
 
     def load_log(self) -> Log:
-        """The standing is at most ADMITTED without the witness, and SUSPECT in a copy."""
+        """The standing is at most ADMITTED without the witness or in a copy, SUSPECT if both."""
         with self._store.begin_read() as records:
             (header, base), steps = self._read_header(records), read_steps(records)
             entries = [
@@ -92,9 +92,13 @@ class ReplicaLogStore:
             ]
         vote, admissions = header.vote, {}
         seal = self._seal_path.stat().st_ctime_ns if header.format_version == 1 else self._seal
-        if header.seal != seal:
-            vote = replace(vote, standing=min(vote.standing, Standing.SUSPECT))
-        elif self._witness and self._witness.confirms_write(header.write_number):
+        is_confirmed = self._witness and self._witness.confirms_write(header.write_number)
+        if (
+            header.seal != seal
+        ):  # a copy gets a new write number, since its original may still exist
+            standing = Standing.ADMITTED if is_confirmed else Standing.SUSPECT
+            vote = replace(vote, standing=min(vote.standing, standing))
+        elif self._witness and is_confirmed:
             self._write_number = header.write_number
             self._witness.record_write(header.write_number)
             admissions = self._witness.read_admissions()

@@ -12,11 +12,16 @@ AUDIT_BYTES = 1 << 20  # for the records that move from the step log to LMDB
 
 def reserve_space(state_directory: Path, checkpoint: Checkpoint) -> None:
     """Allocate as much of the space for one commit of `checkpoint` as the disk has."""
-    model_bytes = sum(len(array.data) for array in checkpoint.model_state.values())
-    with suppress(OSError), (state_directory / RESERVE_FILE).open("ab") as file:
+    reserve_model_space(
+        state_directory, sum(len(array.data) for array in checkpoint.model_state.values())
+    )
+
+
+def reserve_model_space(state_directory: Path, model_bytes: int, name: str = RESERVE_FILE) -> None:
+    with suppress(OSError), (state_directory / name).open("ab") as file:
         os.posix_fallocate(file.fileno(), 0, AUDIT_BYTES + 2 * model_bytes)
 
 
-def release_space(state_directory: Path) -> None:
+def release_space(state_directory: Path, name: str = RESERVE_FILE) -> None:
     with suppress(OSError):
-        os.truncate(state_directory / RESERVE_FILE, 0)
+        os.truncate(state_directory / name, 0)

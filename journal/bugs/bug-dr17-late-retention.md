@@ -1,0 +1,18 @@
+# DR17: Retention is late, and `site routes` is refused at a stopped replica
+
+State: partly fixed
+
+Found by the independent tester `uptime`, a model. After an import the store kept 24 days instead of 10 (`uptime/retention_counts_its_own_gap.py`),
+and a site that restarted every 50 minutes kept all (`uptime/restarts_prevent_retention.py`). The tester `promises` found the refusal
+(`promises/routes_refused_at_stopped_replica.py`).
+
+**Cause.** The span that retention had emptied counted as the jump of a wrong clock. The first pass came an hour after a start. `site routes` asked
+for current readings, which it does not need.
+
+**Fix.** The store records up to where it has deleted, and gaps count only from there. The first pass comes after 6 minutes. `site routes` reads the
+committed documents.
+
+**Cost.** None.
+
+**Test.** tests/storage/readings/test_retention.py: `test_span_that_retention_has_emptied_is_no_gap`. tests/worker/test_maintenance.py:
+`test_first_retention_is_due_within_ten_minutes`. tests/end_to_end/test_replicated_routes.py.
