@@ -1,6 +1,6 @@
 # DR17: Retention is late, and `site routes` is refused at a stopped replica
 
-State: partly fixed
+State: fixed
 
 Found by the independent tester `uptime`, a model. After an import the store kept 24 days instead of 10 (`uptime/retention_counts_its_own_gap.py`),
 and a site that restarted every 50 minutes kept all (`uptime/restarts_prevent_retention.py`). The tester `promises` found the refusal
@@ -16,3 +16,5 @@ committed documents.
 
 **Test.** tests/storage/readings/test_retention.py: `test_span_that_retention_has_emptied_is_no_gap`. tests/worker/test_maintenance.py:
 `test_first_retention_is_due_within_ten_minutes`. tests/end_to_end/test_replicated_routes.py.
+
+**Left as they are.** A trainer with an invalid key file refuses a new manifest and names the file. A post on a full disk may get 503 instead of 507, and its repetition is safe.

@@ -5,7 +5,7 @@ import pytest
 from msgspec import msgpack
 
 from splitcast.engine.checkpoint import AuditRecord, Checkpoint, PackedArray
-from splitcast.errors import CorruptStoreError
+from splitcast.errors import CorruptStoreError, StorageError
 from splitcast.replica.commands import (
     ChangeReadings,
     CheckpointEncoder,
@@ -109,3 +109,10 @@ def test_posts_of_one_job_to_many_chunks_get_a_commit_each(open_stores):
     stores, _ = open_stores("r1")
     job = ApplyEntries(1, [Entry(1, msgpack.encode(change)) for change in changes], False)
     assert len(stores.run_job(job).results) == stores._readings.environment.get_commit_id() == 3
+
+
+@pytest.mark.xfail(strict=True, raises=StorageError, reason="DR15: it needs the rules of 0.6.0")
+def test_undo_that_an_earlier_release_has_logged_is_applied(open_stores):
+    fields = {"time": 0, "change_id": "0a", "start": 0, "end": 1 << 40, "is_undone": True}
+    change = ChangeReadings("undo", msgpack.encode({"type": "RevertChange", **fields}))
+    open_stores("r1")[0].run_job(ApplyEntries(1, [Entry(1, msgpack.encode(change))], False))

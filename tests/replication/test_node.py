@@ -60,3 +60,8 @@ def test_pending_voter_refuses_the_sole_voter_only_for_committed_entries(commit_
     node = Node("r2", log, Timing(), 1, 0.0, {})
     node.receive_message("r1", VoteRequest(2, False, 5, (1, 1)), 5)
     assert (log.vote.voted_for == "r1") == (commit_index == 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="QA5: the copy may be an old one")
+def test_sole_voter_that_was_copied_to_another_machine_elects_itself():
+    test_election_of_a_sole_voter(Standing.SUSPECT, [], None, 3)
