@@ -1,9 +1,13 @@
-# QC3: `site apply` accepts a card with a repeated detector
+# QC3: `site apply` accepts a card that lists a detector twice
 
-State: open
+State: fixed
 
-Found by the independent tester `tools`, a model. Every worker failed, and after a restart no command could correct the card.
+Found by the independent tester `tools`, a model. Every worker then died, and no replica could start (`tools/applied_card_stops_replicas.py`).
 
-**Cause.** `_validate_document` does not call `validate_site`.
+**Cause.** The command checked only the card's site id and certificate.
 
-**Test.** tests/cli/test_command_sequences.py: `test_card_with_a_repeated_detector_is_not_applied`. The scripts are in [experiments/finds/tools](../experiments/finds/tools/FINDS.md).
+**Fix.** It validates the card as `site update` does, and refuses a repeated id.
+
+**Cost.** None.
+
+**Test.** tests/replica/test_documents.py: `test_document_with_which_no_site_starts_is_refused`.

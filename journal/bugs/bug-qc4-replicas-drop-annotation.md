@@ -1,9 +1,13 @@
-# QC4: Replicas keep one of two annotations with the same id
+# QC4: Replicas keep only one of two annotations with the same id
 
-State: open
+State: fixed
 
-Found by the independent tester `tools`, a model. A closed road was forecast as open after `replica add`.
+Found by the independent tester `tools`, a model. A closed road was then forecast as open (`tools/replicas_drop_annotation.py`).
 
-**Cause.** The log keys annotations by id, and nothing refuses a repeated id.
+**Cause.** The id was the key in the replicated configuration.
 
-**Test.** tests/cli/test_command_sequences.py: `test_replicas_keep_both_or_neither_of_two_annotations_with_one_id`. The scripts are in [experiments/finds/tools](../experiments/finds/tools/FINDS.md).
+**Fix.** A repeated id gets a key of its own.
+
+**Cost.** None.
+
+**Test.** tests/replica/test_documents.py: `test_annotations_with_one_id_both_stay`.

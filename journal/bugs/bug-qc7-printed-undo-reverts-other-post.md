@@ -1,9 +1,13 @@
-# QC7: The undo that a redo prints also reverts another post
+# QC7: The undo that a redo prints reverts the repetitions of other posts
 
-State: open
+State: fixed
 
-Found by the independent tester `tools`, a model. A reading of 77 became 10.
+Found by the independent tester `tools`, a model. It came with the fix of DR8 (`tools/printed_undo_reverts_other_post.py`).
 
-**Cause.** `undo_changes` reverts the repetitions of the whole selection, whatever `--switched-after` says.
+**Cause.** The printed command had `--repeated undo`, which applied to the whole range.
 
-**Test.** tests/cli/test_command_sequences.py: `test_printed_undo_keeps_the_repeated_value_of_a_post_that_was_not_switched`. The scripts are in [experiments/finds/tools](../experiments/finds/tools/FINDS.md).
+**Fix.** With `--switched-after`, an undo applies the change of the earlier `--repeated undo` again, and makes no new one.
+
+**Cost.** None.
+
+**Test.** tests/cli/test_changes.py: `test_printed_undo_of_a_redo_keeps_the_repetitions_of_other_posts`.

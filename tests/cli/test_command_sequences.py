@@ -36,9 +36,6 @@ def read_flows(site):
         return get_cells(*store.read_blocks())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="QC3: `site apply` does not validate the card's ids"
-)
 def test_card_with_a_repeated_detector_is_not_applied(site, tmp_path):
     card = invoke_site_command("settings", site, "card.toml").output
     (tmp_path / "edited.toml").write_text(card.replace('"b"', '"b", "new", "new"'))
@@ -47,9 +44,6 @@ def test_card_with_a_repeated_detector_is_not_applied(site, tmp_path):
     assert read_card(site / "card.toml").detectors.count("new") <= 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="QC4: the log has one annotation per id"
-)
 def test_replicas_keep_both_or_neither_of_two_annotations_with_one_id(tmp_path, monkeypatch):
     replica = LoggedSite(tmp_path, monkeypatch).directories[0]
     entry = ANNOTATION.format("works")
@@ -59,9 +53,6 @@ def test_replicas_keep_both_or_neither_of_two_annotations_with_one_id(tmp_path, 
     assert len(read_annotations(replica)) != 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="QC5: a restore takes qualified ids for gaps"
-)
 def test_backup_with_qualified_ids_replaces_no_correction_of_an_older_directory(site, tmp_path):
     manifest = site.parents[1] / "region.toml"
 
@@ -84,9 +75,6 @@ def test_backup_with_qualified_ids_replaces_no_correction_of_an_older_directory(
     assert ",north/a,77," in invoke_site_command("export", site).output
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="QC7: --repeated ignores --switched-after"
-)
 def test_printed_undo_keeps_the_repeated_value_of_a_post_that_was_not_switched(site):
     change_ids = post_flows(site, *((key, flow) for key in "ab" for flow in (10, 77, 77)))
     invoke_site_command("undo", site, change_ids[4], "--repeated=undo")

@@ -33,9 +33,6 @@ def test_command_writes_no_setting_that_the_running_release_rejects(tmp_path):
     assert "monitoring_only" not in (site / "site.toml").read_text()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="QC2: an undo of 0.5.0 leaves no layer of parts"
-)
 def test_repeated_post_stores_no_part_that_was_undone_before_the_upgrade(tmp_path):
     """create_undo_fixture.py describes the store."""
     with tarfile.open(Path(__file__).with_name("0.5.0-undo.tar.xz")) as archive:

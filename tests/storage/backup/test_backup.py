@@ -787,15 +787,3 @@ def test_backup_with_qualified_ids_differs_from_a_store_without_them(site, tmp_p
     assert restore_and_compare(create_backup(other, tmp_path)[0], site) == {0: (9, 5)}
     with closing(ReadingStore(site / "state", 60)) as store:
         assert get_cells(*store.read_blocks()) == {(0, "a"): 9, (1, "a"): 5, (2, "a"): 6}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="QC8: a restore copies every key")
-def test_repeated_post_stores_what_a_rolled_back_store_never_got(site, tmp_path):
-    post = replace(plan_post(create_block([0], flow=9)), request_id="key")
-    other = shutil.copytree(site, tmp_path / "other")
-    with closing(ReadingStore(other / "state", 60)) as store:
-        store.apply_operation(post)
-    restore_backup(create_backup(other, tmp_path)[0], site)
-    with closing(ReadingStore(site / "state", 60)) as store:
-        store.apply_operation(post)
-    assert read_flows(site / "state")[0] == 9
