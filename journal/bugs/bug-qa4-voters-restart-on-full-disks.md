@@ -1,9 +1,13 @@
 # QA4: Voters that restart on full disks serve nothing
 
-State: open
+State: fixed
 
-Found by the independent tester `ledger`, a model. A site's only voter, or all three, answered 503 after such a restart until space was freed. The same site without replicas serves.
+Found by the independent tester `ledger`, a model. `ledger/restart_on_full_disk.py` showed it.
 
-**Cause.** An election must write a vote and an entry to the log. Only a site without replicas releases `state/reserve` for its first write.
+**Cause.** An election and a first step need writes, and a replica's log had no reserve.
 
-**Test.** tests/end_to_end/test_full_replicas.py: `test_only_voter_serves_after_a_restart_on_a_full_disk`. The script is `journal/experiments/finds/ledger/restart_on_full_disk.py`.
+**Fix.** That of [QA3](bug-qa3-full-disks-freeze-origin.md).
+
+**Cost.** See there.
+
+**Test.** tests/end_to_end/test_full_replicas.py: `test_only_voter_serves_after_a_restart_on_a_full_disk`.

@@ -74,9 +74,6 @@ def test_new_worker_moves_the_origin_without_a_commit(tmp_path):
         wait_until(lambda: get_origin(trainer) > kill_time, 3 * INTERVAL_S, "no new origin")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="QA4: no space is reserved for an election"
-)
 def test_only_voter_serves_after_a_restart_on_a_full_disk(tmp_path, volume):
     site, neighbor = build_inventory(create_two_site_region(tmp_path))
     site = replace(site, directory=str(shutil.move(Path(site.directory), volume / "site")))

@@ -2,8 +2,6 @@
 
 import shutil
 
-import pytest
-
 from splitcast.cluster.inventory import build_inventory
 from tests.support.cluster import (
     create_two_site_region,
@@ -16,9 +14,6 @@ from tests.support.cluster import (
 )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="QA5: a copied log never elects its only voter"
-)
 def test_only_voter_serves_from_a_current_copy(tmp_path):
     site, neighbor = build_inventory(create_two_site_region(tmp_path))
     added, moved = tmp_path / "added", tmp_path / "moved"
