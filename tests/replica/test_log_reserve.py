@@ -13,7 +13,7 @@ def append_step(log, number):
 
 @pytest.mark.parametrize("event", ["election", "new worker", "next step"])
 def test_reserve_lets_a_full_disk_take_only_a_first_step(tmp_path, monkeypatch, event):
-    writer, path = log_writer.LogWriter(tmp_path, None), tmp_path / log_writer.RESERVE_FILE
+    writer, path = log_writer.LogWriter(tmp_path, None), tmp_path / "reserve"
     writer.open_log()
     log = Log(VoteRecord(1), build_first_base(Group()), [], 1, None)
 

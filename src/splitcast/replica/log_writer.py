@@ -15,7 +15,6 @@ from splitcast.storage.replica_log.witness import Witness
 from splitcast.storage.steps.reserve import release_space, reserve_model_space
 
 RETRY_DELAY_S = 0.5
-RESERVE_FILE = "log-reserve"
 
 logger = logging.getLogger(__name__)
 
@@ -59,7 +58,7 @@ class LogWriter:
                 return corruption is None
             except (StorageError, OSError) as error:
                 if self.may_use_reserve and not self._is_reserve_released:
-                    release_space(self._state_directory, RESERVE_FILE)
+                    release_space(self._state_directory)
                     self._has_reserve, self._is_reserve_released = False, True
                     continue
                 if self.error is None:
@@ -74,7 +73,7 @@ class LogWriter:
         if self._has_reserve or self.may_use_reserve:
             return
         if step := next((entry.step for entry in write.entries if entry.step), None):
-            reserve_model_space(self._state_directory, sum(map(len, step.checkpoint)), RESERVE_FILE)
+            reserve_model_space(self._state_directory, sum(map(len, step.checkpoint)))
             self._has_reserve, self._is_reserve_released = True, False
 
     def _replace_store(self, error: CorruptStoreError) -> None:

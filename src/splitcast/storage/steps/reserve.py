@@ -17,11 +17,11 @@ def reserve_space(state_directory: Path, checkpoint: Checkpoint) -> None:
     )
 
 
-def reserve_model_space(state_directory: Path, model_bytes: int, name: str = RESERVE_FILE) -> None:
-    with suppress(OSError), (state_directory / name).open("ab") as file:
+def reserve_model_space(state_directory: Path, model_bytes: int) -> None:
+    with suppress(OSError), (state_directory / RESERVE_FILE).open("ab") as file:
         os.posix_fallocate(file.fileno(), 0, AUDIT_BYTES + 2 * model_bytes)
 
 
-def release_space(state_directory: Path, name: str = RESERVE_FILE) -> None:
+def release_space(state_directory: Path) -> None:
     with suppress(OSError):
-        os.truncate(state_directory / name, 0)
+        os.truncate(state_directory / RESERVE_FILE, 0)
