@@ -34,10 +34,10 @@ def test_rotated_token_applies_after_a_failed_read(tmp_path):
 
 
 def test_annotations_apply_after_a_failed_read(tmp_path):
-    history = Mock()
-    monitor = ScreeningMonitor(tmp_path, Mock(), lambda: history)
+    loader = Mock()
+    monitor = ScreeningMonitor(tmp_path, Mock(), loader)
     (tmp_path / ANNOTATIONS_FILE).write_text("annotations = []")
     with fail_reads():
         monitor.apply_annotations()
     monitor.apply_annotations()
-    history.set_annotations.assert_called_once_with(())
+    loader.declare_annotations.assert_called_once_with(())

@@ -206,6 +206,9 @@ class FakeBackend(SubmissionObserver):
     def read_blocks(self, start, end):
         return iter(())
 
+    def wait_for_block(self, block, times):
+        return block.is_loaded
+
     def get_detector_flags(self):
         return {}
 

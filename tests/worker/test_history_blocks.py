@@ -453,6 +453,8 @@ def test_prepared_history_has_every_post_and_adds_none_to_a_shared_block_again(s
     site.post_readings([site.row_count])
     assert loader.load_recent_writes() and shared.version + shared.deferral_count == version + 1
     loader.history = loader.served_history = prepared
+    for block in prepared.blocks:
+        block.screen_deferred_readings()
     site.follow_store()
     site.check_history()
 

@@ -19,6 +19,7 @@ from splitcast.storage.readings.changes import ChangePlanner, run_operations
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.worker import history_block_state, history_builder, history_queue
 from splitcast.worker.history_loader import HistoryLoader
+from splitcast.worker.screening_file import ScreeningFile
 from tests.support.cluster import wait_until
 from tests.support.readings import START
 from tests.worker.test_history_blocks import (
@@ -248,3 +249,52 @@ def test_stopped_builder_is_replaced(store, monkeypatch):
     with run_background_threads(site.loader):
         wait_until(lambda: all(block.is_loaded for block in history.blocks))
     site.check_history()
+
+
+def test_undo_that_is_followed_in_parts_screens_the_day_on_which_a_fault_began(store):
+    site = Site(store, day_count=3, history_days=2)
+    for rows in (range(day * DAY_ROWS, (day + 1) * DAY_ROWS) for day in range(3, 9)):
+        site.post_readings(rows, "a", factor=40)
+        site.post_readings(rows, DETECTOR_IDS[1:])
+        site.follow_store()
+    ScreeningFile(site.loader.state_directory, store).save_if_changed(site.loader.history)
+    site.delete_readings(range(site.row_count), None)
+    site.follow_store()
+    store.get_transaction_span_s = lambda _: 18 * store.chunk_span_s
+    change = next(item for item in reversed(store.list_changes()))
+
+    def apply_and_follow(operation):
+        result = store.apply_operation(operation)
+        if (site.loader.history.latest_timestamp or 0) == 0:
+            site.follow_store()
+        return result
+
+    run_operations(apply_and_follow, ChangePlanner(store, 1).plan_reversal(change, True))
+    assert site.loader.history.latest_timestamp < get_time(4 * DAY_ROWS)
+    site.follow_store()
+    assert site.loader.history.get_detector_flags(get_time(site.row_count))["implausible"] == ["a"]
+
+
+def test_rebuilt_block_has_the_hour_means_of_a_running_one_at_the_start_of_its_window(store):
+    site = Site(store, day_count=4, history_days=2)
+    for _ in range(30):
+        site.post_readings([site.row_count])
+        site.follow_store()
+    running = site.loader.history.blocks[0]
+    ScreeningFile(site.loader.state_directory, store).save_if_changed(site.loader.history)
+    for path in site.list_files():
+        path.unlink()
+    rebuilt, times = site.start_loader().history.blocks[0], get_time(np.arange(site.row_count))
+    np.testing.assert_array_equal(*(x.read_hour_means(times) for x in (running, rebuilt)))
+
+
+def test_query_waits_only_for_a_queued_change_of_its_own_block_and_times(store):
+    site = Site(store)
+    site.post_readings([500], "a")
+    site.loader.load_changes()
+    (block, other, _), times = site.loader.history.blocks, range(get_time(490), get_time(510))
+    assert not site.loader.wait_for_block(block, times, 0)
+    assert site.loader.wait_for_block(other, times, 0)
+    assert site.loader.wait_for_block(block, range(get_time(900), get_time(910)), 0)
+    with run_background_threads(site.loader):
+        assert site.loader.wait_for_block(block, times, 60)

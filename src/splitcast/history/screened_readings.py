@@ -208,6 +208,9 @@ class ScreenedReadings:
             self._write_means(row, min(row + block_rows, stop))
             if self.target in self.means:
                 self._write_hour_means(row, min(row + block_rows, stop))
+        edge_row = latest_row - self.window_rows + (self._hour_bins + 1) * self.grid.rows_per_bin
+        if start <= edge_row and self.target in self.means:
+            self._write_oldest_hour_means()
 
     def read_causes(self, start: int, stop: int, column: int | None = None) -> Causes:
         """Return [stop - start, D]. A proven run of one value includes its first rows."""
@@ -394,6 +397,16 @@ class ScreenedReadings:
         means = self.means[self.target].read_rows((bins + 1) * rows_per_bin - 1)
         hour_means = average_trailing_rows(means, self._hour_bins, self._hour_bins / 2)
         self.hour_means.write_rows(range(int(bins[margin]), int(bins[-1]) + 1), hour_means)
+
+    def _write_oldest_hour_means(self) -> None:
+        """Those hours contain bins that have left the ring of the means, but not the readings'."""
+        rows_per_bin, hour_bins = self.grid.rows_per_bin, self._hour_bins
+        first_bin = self.hour_means.latest_row + 1 - self.hour_means.capacity
+        bins = range(first_bin, first_bin + hour_bins + 1)
+        rows = range((first_bin + 1 - hour_bins) * rows_per_bin, bins.stop * rows_per_bin)
+        values = self.read_usable_values(rows, [self.target])[:, 0]
+        means = average_trailing_rows(values, rows_per_bin, 1)[::rows_per_bin]
+        self.hour_means.write_rows(bins, average_trailing_rows(means, hour_bins, hour_bins / 2))
 
 
 def _find_invalid_covariates(values: Floats, quantity: Quantity) -> Booleans:

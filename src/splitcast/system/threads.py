@@ -11,6 +11,11 @@ StartThread = Callable[[str, Callable[[], object]], threading.Thread]
 logger = logging.getLogger(__name__)
 
 
+def pause_thread(duration_s: float) -> None:
+    """Unlike `time.sleep`, it also works under libfaketime with the real monotonic clock."""
+    threading.Event().wait(duration_s)
+
+
 def start_thread(
     on_failure: Callable[[SplitcastError], object], name: str, function: Callable[[], object]
 ) -> threading.Thread:

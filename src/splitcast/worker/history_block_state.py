@@ -30,6 +30,7 @@ class BlockState:
     pending: dict[int, ReadingBlock] = field(default_factory=dict)  # the differing rows, by index
     pending_value_count: int = 0
     awaited_timestamp: int = 0  # of a queued reading that was newer than all of the site's
+    is_requested: bool = False  # a query waits for its pending readings
     needs_build: bool = False  # from the store; a build that is running does not count
     is_building: bool = False
     has_failed_builder: bool = False  # so the next build runs in the worker
@@ -48,6 +49,10 @@ class BlockState:
         """The fields are read in the order in which a change passes through them."""
         is_queued = bool(self.changed_indexes or self.compared_indexes or self.pending)
         return is_queued or self.is_outdated
+
+    def lacks_chunks(self, indexes: range) -> bool:
+        stages = self.changed_indexes, self.compared_indexes, self.pending
+        return any(index in stage for stage in stages for index in indexes) or self.is_outdated
 
     def advance_live_start(self, block: History, max_age_s: int) -> int:
         self.live_start = max(self.live_start, (block.latest_timestamp or 0) - max_age_s)

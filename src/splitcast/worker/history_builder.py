@@ -8,7 +8,6 @@ child writes a large site's screening file from those files.
 import os
 import signal
 import sys
-import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -31,6 +30,7 @@ from splitcast.storage.readings.store import ReadingStore
 from splitcast.system.memory_file import create_memory_file
 from splitcast.system.priority import end_with_parent
 from splitcast.system.process_state import ProgressWatchdog
+from splitcast.system.threads import pause_thread
 from splitcast.system.tuning import configure_process
 from splitcast.worker.history_file import HistoryFile, compute_code_digest
 from splitcast.worker.history_reader import (
@@ -156,7 +156,7 @@ def save_snapshots_in_process(state_directory: Path, history: SiteHistory) -> bo
         return False
     builders = BuilderProcesses(state_directory, history.detector_ids, history.blocks, "export")
     while builders.poll_processes():
-        time.sleep(POLL_PERIOD_S)
+        pause_thread(POLL_PERIOD_S)
     if builders.has_failure:
         return False
     for block in history.blocks:

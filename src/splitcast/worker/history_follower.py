@@ -8,7 +8,7 @@ all of it. For an earlier or a long change it only notes the indexes of the chun
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from weakref import WeakKeyDictionary, WeakMethod
@@ -28,6 +28,7 @@ from splitcast.worker.history_file import HistoryFile
 from splitcast.worker.history_reader import (
     SpanReader,
     compare_span,
+    extend_times,
     find_window_times,
     get_loadable_end,
     list_chunk_indexes,
@@ -93,7 +94,6 @@ class StoreFollower:
     def skip_changes(self) -> None:
         """Start from the store's current version. The caller loads or builds every block."""
         with self.lock:
-            self._rewrite_version = self.store.get_rewrite_version()
             # All writes up to the first are loaded or queued, and the known posts up to the second.
             self._loaded_version = self._recent_version = self.store.get_version()
             self._set_loaded_end(get_loadable_end())
@@ -133,29 +133,31 @@ class StoreFollower:
         """Follow the writes of any process."""
         with self.lock:
             store, end = self.store, get_loadable_end()
-            rewrite_version, version = store.get_rewrite_version(), store.get_version()
+            version = store.get_version()
             self.load_recent_writes()
-            has_rewrite = rewrite_version != self._rewrite_version
-            if self.has_version(version) and not (has_rewrite or self.future_timestamp):
+            if self.has_version(version) and not self.future_timestamp:
                 if end < self._loaded_end:  # the clock was set back
                     self._set_loaded_end(end)
                 return
             # An earlier post must not replace what this pass reads.
             version = self._recent_version = store.get_version()
+            has_rewrite = store.get_rewrite_version() > self._loaded_version
             times = self.find_times(end)
-            indexes = {*store.list_changed_indexes(self._loaded_version, times.start, end)}
+            blocks = [block for block in self.list_blocks() if block.is_loaded]
+            # An undo restores the oldest days first. A lasting fault may have begun in those that
+            # leave the window before a block gets them.
+            first_time = extend_times(times, blocks).start
+            indexes = {*store.list_changed_indexes(self._loaded_version, first_time, end)}
             if self.future_timestamp and times.stop > self._loaded_end:  # the clock has caught up
                 start = max(self._loaded_end, times.start)
                 indexes.update(list_chunk_indexes(store, range(start, times.stop)))
             self._stored_indexes |= indexes
             stored = self._list_stored_indexes() if has_rewrite else self._stored_indexes
             indexes |= self._stored_indexes - stored  # an emptied chunk has no version
-            blocks = [block for block in self.list_blocks() if block.is_loaded]
             with self._group_writes():
                 self._follow_chunks({x: self.states[x] for x in blocks}, indexes, has_rewrite)
                 self._await_queued_rows(blocks)
-            self._stored_indexes, self._rewrite_version = stored, rewrite_version
-            self._loaded_version = version
+            self._stored_indexes, self._loaded_version = stored, version
             self._set_loaded_end(end)
             self.has_rewrite |= has_rewrite
             self._notify_queue(version)
@@ -182,11 +184,11 @@ class StoreFollower:
         With `is_urgent`, corrections that are not live are queued too, and a candidate keeps its
         own annotations and links for now. One whose newest reading is not in the window is dropped.
         """
+        earlier = self._read_all_digests(first_time := self.find_times().start)
         store, span_s, times = self.store, self.store.chunk_span_s, self.find_times()
         candidates = [x for x in candidates if (x.history.latest_timestamp or times.start) in times]
         if not candidates:
             return
-        earlier = self._read_all_digests(times.start)
         current, all_indexes = read_settled_digests(store, times), list_chunk_indexes(store, times)
         states: dict[History, BlockState] = {}
         near_times: dict[History, range] = {}
@@ -206,7 +208,8 @@ class StoreFollower:
             after_span()
         with self.lock:
             self.load_changes()
-            newer = self._read_all_digests(times.start)
+            newer = self._read_all_digests(first_time)
+            self._stored_indexes.update(earlier, newer)
             for history, state in states.items():
                 last_index = max(state.changed_indexes, default=-1)
                 if last_index * span_s >= (history.latest_timestamp or 0):
@@ -224,11 +227,13 @@ class StoreFollower:
         self.context_event.set()
         self.queue_event.set()
 
-    def read_loaded_digests(self, blocks: Iterable[History]) -> ChunkDigests:
+    def read_loaded_digests(self, blocks: Collection[History]) -> ChunkDigests:
         """Return the digests of the settled chunks whose readings all of `blocks` have."""
         digests = read_settled_digests(self.store, self.find_times())
         with self.lock:
             self.load_changes()
+            if not {*self.list_blocks()}.issuperset(blocks):  # they have just been replaced
+                return {}
             for state in map(self.states.__getitem__, blocks):
                 for index in (*state.changed_indexes, *state.compared_indexes, *state.pending):
                     digests.pop(index, None)
@@ -303,14 +308,15 @@ class StoreFollower:
     ) -> None:
         """Add the live rows of the changed chunks `indexes`, and queue their other rows."""
         span_s, times = self.store.chunk_span_s, self.find_times(end := get_loadable_end())
-        indexes = {index for index in indexes if index >= times.start // span_s}
         live_length_s = self._get_live_age_s() + MAX_LIVE_ROW_COUNT * self.store.interval_s
         first_index = (times.stop - live_length_s) // span_s
         for block, state in states.items():
             start = state.advance_live_start(block, self._get_live_age_s())
-            if any(start // span_s <= index < first_index for index in indexes):  # a long gap
+            oldest_index = extend_times(times, [block]).start // span_s
+            own_indexes = [index for index in indexes if index >= oldest_index]
+            if any(start // span_s <= index < first_index for index in own_indexes):  # a long gap
                 state.live_start = max(start, min((max(indexes) + 1) * span_s, times.stop))
-            state.changed_indexes.update(x for x in indexes if x * span_s < state.live_start)
+            state.changed_indexes.update(x for x in own_indexes if x * span_s < state.live_start)
         start = max(min((x.live_start for x in states.values()), default=end), first_index * span_s)
         if not (live_indexes := [x for x in indexes if start // span_s <= x <= end // span_s]):
             return

@@ -23,6 +23,7 @@ from splitcast.storage.readings.changes import ChangePlanner
 from splitcast.storage.readings.operations import Operation
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.system.foreground import take_turn, yield_to_foreground
+from splitcast.system.threads import pause_thread
 from splitcast.worker.history_builder import (
     POLL_PERIOD_S,
     BuilderProcesses,
@@ -33,6 +34,7 @@ from splitcast.worker.history_builder import (
 from splitcast.worker.history_file import delete_other_files
 from splitcast.worker.history_follower import Candidate, StoreFollower
 from splitcast.worker.history_queue import LOADING_THREAD_COUNT, HistoryQueue, Verifications
+from splitcast.worker.history_reader import list_chunk_indexes
 from splitcast.worker.screening_file import ScreeningFile
 
 # The engine ends a deferral before this time, unless it is idle or overloaded. Otherwise each pass
@@ -115,7 +117,19 @@ class HistoryLoader(StoreFollower):
         while self.has_few_blocks and self.count_waiting_detectors():
             if time.monotonic() >= deadline:
                 return
-            time.sleep(BACKLOG_POLL_PERIOD_S)
+            pause_thread(BACKLOG_POLL_PERIOD_S)
+
+    def wait_for_block(self, block: History, times: range, timeout_s: float) -> bool:
+        """Return whether `block` has every confirmed change of the readings at `times`."""
+        self.load_changes()
+        state, deadline = self.states[block], time.monotonic() + timeout_s
+        indexes = list_chunk_indexes(self.store, times)
+        while not block.is_loaded or state.lacks_chunks(indexes):
+            if time.monotonic() >= deadline or not block.is_loaded:
+                return False
+            state.is_requested = True
+            pause_thread(BACKLOG_POLL_PERIOD_S)
+        return True
 
     def prepare_history(
         self, configuration: SiteConfiguration, is_obsolete: Callable[[], bool]
@@ -184,7 +198,7 @@ class HistoryLoader(StoreFollower):
         while time.monotonic() < deadline and any(
             self.states[block].is_outdated for block in self.history.blocks
         ):
-            time.sleep(BACKLOG_POLL_PERIOD_S if self.has_few_blocks else POLL_PERIOD_S)
+            pause_thread(BACKLOG_POLL_PERIOD_S if self.has_few_blocks else POLL_PERIOD_S)
 
     def screen_overdue_blocks(self) -> None:
         """Screen the readings that have been deferred for MAX_DEFERRAL_S. Call it regularly."""
@@ -257,7 +271,7 @@ class HistoryLoader(StoreFollower):
         directory, site_ids = self.state_directory, history.detector_ids
         with closing(BuilderProcesses(directory, site_ids, blocks, task)) as builders:
             while builders.poll_processes() and not is_obsolete():
-                time.sleep(POLL_PERIOD_S)
+                pause_thread(POLL_PERIOD_S)
 
 
 def create_history_loader(

@@ -19,8 +19,9 @@ from functools import partial
 from splitcast.errors import StorageError
 from splitcast.history.history import History
 from splitcast.schema.time_grid import DAY_S
-from splitcast.storage.readings.chunks import CHUNK_INTERVALS, merge_blocks
+from splitcast.storage.readings.chunks import CHUNK_INTERVALS
 from splitcast.system.foreground import MIN_TURN_COUNT, pause_between_items, yield_to_foreground
+from splitcast.system.threads import pause_thread
 from splitcast.worker.history_builder import (
     BATCH_BLOCK_COUNT,
     MAX_PROCESS_COUNT,
@@ -30,7 +31,13 @@ from splitcast.worker.history_builder import (
 )
 from splitcast.worker.history_file import VerifiedFile
 from splitcast.worker.history_follower import Candidate, StoreFollower
-from splitcast.worker.history_reader import SpanReader, compare_span, read_settled_digests
+from splitcast.worker.history_reader import (
+    SpanReader,
+    compare_span,
+    concatenate_rows,
+    extend_times,
+    read_settled_digests,
+)
 from splitcast.worker.screening_file import ScreeningFile
 
 LANE_TURN_S = 0.5  # after which a lane starts no further piece until the others have had theirs
@@ -237,7 +244,7 @@ class HistoryQueue:
                 state.changed_indexes.difference_update(run)
                 if not state.compared_indexes.isdisjoint(run):
                     stops[block] = state.live_start
-        span, parts = reader.read_run(run, self._follower.find_times())
+        span, parts = reader.read_run(run, extend_times(self._follower.find_times(), stops))
         value_count = sum(
             self._states[x].pending_value_count for x in self._follower.history.blocks
         )
@@ -259,19 +266,21 @@ class HistoryQueue:
     def _screen_ready_blocks(self, is_near: bool) -> Iterator[None]:
         ready_blocks = self._ready_blocks[is_near]
         while ready_blocks:
-            block_count, block = len(ready_blocks), next(iter(ready_blocks))
+            block_count = len(ready_blocks)
+            block = max(ready_blocks, key=lambda x: self._states[x].is_requested)  # or the first
             del ready_blocks[block]
+            self._states[block].is_requested = False
             if not self._list_pending_indexes(block, is_near):
                 continue
             if block_count >= MIN_TURN_COUNT:
                 yield_to_foreground()
             state, start_time = self._states[block], time.monotonic()
             indexes = self._list_pending_indexes(block, True) if is_near else sorted(state.pending)
-            parts = [state.pending[index] for index in indexes]
+            readings = concatenate_rows([state.pending[x] for x in indexes], block.detector_ids)
             if is_near:
-                block.add_readings(merge_blocks(parts))
+                block.add_readings(readings)
             else:
-                block.add_old_blocks(parts)
+                block.add_old_blocks([readings])
             state.remove_pending(indexes)
             self._pause_after_piece(start_time, block_count)
             yield
@@ -290,7 +299,7 @@ class HistoryQueue:
 
     def _pause_after_piece(self, start_time: float, block_count: int) -> None:
         if block_count >= MIN_TURN_COUNT and self._leaves_pauses:
-            time.sleep(min(PAUSE_FACTOR * (time.monotonic() - start_time), MAX_PAUSE_S))
+            pause_thread(min(PAUSE_FACTOR * (time.monotonic() - start_time), MAX_PAUSE_S))
 
     def _save_due_blocks(self) -> Iterator[None]:
         """Save each block once per SAVE_PERIOD_S, and not at the same time as the others."""

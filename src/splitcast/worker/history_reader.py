@@ -29,6 +29,12 @@ def find_window_times(store: ReadingStore, history_days: int, end: int) -> range
     return range(max(newest - (history_days + 1) * DAY_S, 0), newest + 1)
 
 
+def extend_times(times: range, blocks: Iterable[History]) -> range:
+    """Return `times`, from the newest reading of each of `blocks` on if that is earlier."""
+    timestamps = filter(None, (block.latest_timestamp for block in blocks))
+    return range(min([times.start, *timestamps]), times.stop)
+
+
 def list_chunk_indexes(store: ReadingStore, times: range) -> range:
     return range(times.start // store.chunk_span_s, (times.stop - 1) // store.chunk_span_s + 1)
 
@@ -95,7 +101,7 @@ class SpanReader:
 
     def _split_chunks(self, chunks: list[ReadingBlock]) -> list[ReadingBlock]:
         """Return one part for each block. `chunks` are consecutive results of `_copy_columns`."""
-        joined = _concatenate_rows(chunks, len(self._keys))
+        joined = concatenate_rows(chunks, self._keys)
         return [
             ReadingBlock(
                 joined.timestamps,
@@ -106,7 +112,9 @@ class SpanReader:
         ]
 
 
-def _concatenate_rows(parts: list[ReadingBlock], width: int) -> ReadingBlock:
+def concatenate_rows(parts: list[ReadingBlock], detector_ids: tuple[str, ...]) -> ReadingBlock:
+    """`parts` are in time order, and have the columns of `detector_ids`."""
+    width = len(detector_ids)
     values = {
         quantity: np.concatenate(
             [
@@ -119,4 +127,4 @@ def _concatenate_rows(parts: list[ReadingBlock], width: int) -> ReadingBlock:
         for quantity in dict.fromkeys(key for part in parts for key in part.values)
     }
     timestamps = np.concatenate([np.empty(0, np.int64), *(part.timestamps for part in parts)])
-    return ReadingBlock(timestamps, (), values)
+    return ReadingBlock(timestamps, detector_ids, values)

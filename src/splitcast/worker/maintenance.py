@@ -24,6 +24,7 @@ from splitcast.schema.problems import Problem
 from splitcast.storage.readings.changes import run_operations
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.system.foreground import take_turns
+from splitcast.system.threads import pause_thread
 from splitcast.system.tuning import release_free_memory
 from splitcast.worker.monitors.site_monitor import SiteMonitor
 from splitcast.worker.runtime import SiteRuntime
@@ -91,14 +92,14 @@ class Maintenance:
                 # What a recovery has found is saved soon after the first step.
                 is_serving = self._runtime.engine.publisher.snapshot or not self._runtime.network
                 if self._wait_for_change(MAX_PERIOD_S if is_serving else MIN_PERIOD_S):
-                    time.sleep(max(start_time + MIN_PERIOD_S - time.monotonic(), EDIT_DELAY_S))
+                    pause_thread(max(start_time + MIN_PERIOD_S - time.monotonic(), EDIT_DELAY_S))
                     signal.sigtimedwait([signal.SIGIO], 0)
 
     def run_queue(self) -> None:
         loader = self._runtime.loader
         while True:
             if self._failures["screening"]:
-                time.sleep(RETRY_DELAY_S)
+                pause_thread(RETRY_DELAY_S)
             else:
                 loader.queue_event.wait()
             version = loader.history.version
@@ -126,7 +127,7 @@ class Maintenance:
                 self._release_time = now + MEMORY_RELEASE_PERIOD_S
                 release_free_memory()
             # A large site's pass holds the GIL for seconds, and an import requests many.
-            time.sleep(min(PASS_PAUSE_FACTOR * (time.monotonic() - start_time), MAX_PERIOD_S))
+            pause_thread(min(PASS_PAUSE_FACTOR * (time.monotonic() - start_time), MAX_PERIOD_S))
 
     def _wait_for_change(self, period_s: float) -> bool:
         is_requested = signal.sigtimedwait([signal.SIGIO], period_s)

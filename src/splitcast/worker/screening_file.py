@@ -52,7 +52,7 @@ ENTRY_HEADER = struct.Struct(
 BLOCK_PERIOD_S = 600  # between two saves within a day, for each block but the first
 # After midnight UTC, so that late readings are in, and colocated sites do not write together.
 MIN_DELAY_S, DELAY_RANGE_S = 900, 2400
-RETRY_DELAY_S = 900.0  # each attempt may fill the disk
+MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 20.0, 3600.0  # each attempt may fill the disk
 
 logger = logging.getLogger(__name__)
 
@@ -65,7 +65,7 @@ class ScreeningFile:
         self._restored_path = state_directory / RESTORED_SCREENING_FILE
         self._delay_s = MIN_DELAY_S + DELAY_RANGE_S * compute_phase(str(state_directory))
         self._saved_timestamp: int | None = None  # the latest reading at the last save
-        self._retry_time = -math.inf  # monotonic
+        self._retry_time, self._retry_delay_s = -math.inf, MIN_RETRY_DELAY_S
 
     def has_restored_file(self) -> bool:
         return self._restored_path.exists()
@@ -140,9 +140,10 @@ class ScreeningFile:
                 if not save_elsewhere(self._path.parent, history):
                     self.delete_abandoned_copies()
                     self.save_snapshots(blocks)
-                self._saved_timestamp = latest
+                self._saved_timestamp, self._retry_delay_s = latest, MIN_RETRY_DELAY_S
             except OSError as error:
-                self._retry_time = time.monotonic() + RETRY_DELAY_S
+                self._retry_time = time.monotonic() + self._retry_delay_s
+                self._retry_delay_s = min(4 * self._retry_delay_s, MAX_RETRY_DELAY_S)
                 logger.warning("screening snapshot not saved", extra={"cause": str(error)})
 
     def save_snapshots(self, blocks: Iterable[History]) -> None:

@@ -12,6 +12,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from splitcast.history.history import History
 from splitcast.history.site_history import SiteHistory
 from splitcast.http.request_parser import Request
 from splitcast.ingest.service import ReadingService
@@ -34,7 +35,7 @@ from splitcast.worker.runtime import SiteRuntime
 from splitcast.worker.screening_file import ScreeningFile
 from splitcast.worker.step_role import StepRole
 
-LOAD_TIMEOUT_S, QUERY_TIMEOUT_S = 1.0, 3.0  # for the screening of a small site's past
+LOAD_TIMEOUT_S, QUERY_TIMEOUT_S = 1.0, 2.0  # for the screening of a change of the past
 MIN_BURST_POST_COUNT = 3  # concurrent ones, which a large site acknowledges before it loads them
 MAX_BURST_DELAY_S = 1.0  # of a load, after each of which all blocks may need a new forecast
 BURST_POLL_PERIOD_S = 0.02
@@ -113,6 +114,9 @@ class WorkerBackend:
 
     def get_history(self) -> SiteHistory:
         return self._runtime.loader.history
+
+    def wait_for_block(self, block: History, times: range) -> bool:
+        return self._runtime.loader.wait_for_block(block, times, QUERY_TIMEOUT_S)
 
     def read_blocks(self, start: int, end: int) -> Iterator[ReadingBlock]:
         for block in self._readings.read_blocks(start, end=end):

@@ -154,7 +154,8 @@ def get_series(call: Call) -> Series | bytes:
     interval_s = history.grid.interval_s
     if end - start > (limit_s := max(MAX_ORIGIN_COUNT * interval_s, MIN_SERIES_LIMIT_S)):
         raise InputError(f"start and end are more than {limit_s // interval_s} intervals apart")
-    if not (block := history.get_block(query.detector)).is_loaded:
+    block = history.get_block(query.detector)
+    if not call.backend.wait_for_block(block, range(start - history.grid.bin_s, end + 1)):
         message = "the site is still screening this detector's history; repeat the request"
         raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
     window_start = get_window_start(block)

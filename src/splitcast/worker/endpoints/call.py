@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Protocol
 
+from splitcast.history.history import History
 from splitcast.history.site_history import SiteHistory
 from splitcast.http.endpoint import ServerCall
 from splitcast.ingest.service import ReadingService
@@ -28,6 +29,9 @@ class SiteBackend(Protocol):
 
     def get_history(self) -> SiteHistory:
         """Return the readings from which the served forecasts are made."""
+
+    def wait_for_block(self, block: History, times: range) -> bool:
+        """Wait briefly until `block` has the confirmed readings at `times`. Return if it has."""
 
     def read_blocks(self, start: int, end: int) -> Iterator[ReadingBlock]:
         """Yield the stored readings in [start, end), under the current detector ids."""
