@@ -10,12 +10,13 @@ from zoneinfo import ZoneInfo
 import msgspec
 import pytest
 
+from splitcast.cli.source import PARAMETER_PREFIX, pop_description
 from splitcast.errors import InputError
 from splitcast.ingest.files import parse_files, read_readings_file
 from splitcast.ingest.formats import xpath_records
 from splitcast.ingest.parser import create_site_parser
 from splitcast.ingest.samples.mapping import FeedMapping, read_mapping
-from splitcast.ingest.samples.source import Source, create_description
+from splitcast.ingest.samples.source import Source, SourceDescription, create_description
 from tests.support.payloads import (
     CASES,
     MAPPING_DIRECTORY,
@@ -318,6 +319,14 @@ def test_option_that_a_mapping_would_ignore_is_refused():
     assert create_description({"encoding": "cp1252", "flow_unit": None}, source).encoding
     with pytest.raises(InputError, match="--flow-unit"):
         create_description({"flow_unit": "veh/h"}, source)
+
+
+def test_option_of_a_source_file_that_a_mapping_would_ignore_is_refused(tmp_path):
+    (path := tmp_path / "source.toml").write_text('flow_unit = "veh/h"\n')
+    options = {PARAMETER_PREFIX + name: None for name in SourceDescription.__struct_fields__}
+    options |= {"source": str(path), "mapping": MAPPING_DIRECTORY / "classes_per_lane.toml"}
+    with pytest.raises(InputError, match="--flow-unit"):
+        pop_description(options)
 
 
 def test_longer_period_of_a_mapping_is_divided_in_any_file(tmp_path):

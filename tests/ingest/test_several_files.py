@@ -24,6 +24,12 @@ def test_one_file_per_period_needs_that_period(tmp_path, period_s):
     assert sum(x.merge_blocks().values["flow"].sum() for x in results if x.blocks) == 120
 
 
+def test_files_of_two_rows_need_their_period(tmp_path):
+    paths = write_files(tmp_path, [{240 * index + x: 10 for x in (0, 120)} for index in range(30)])
+    with pytest.raises(InputError, match="120 s apart"):
+        parse_paths(paths)
+
+
 def test_one_file_per_interval_needs_no_option(tmp_path):
     paths = write_files(tmp_path, [{60 * minute: 10} for minute in (0, 1, 2, 5, 6, 9)])
     assert [result.accepted_count for result in parse_paths(paths)] == [1] * 6

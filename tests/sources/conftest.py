@@ -105,6 +105,7 @@ def delays(monkeypatch):
     clock = SimpleNamespace(
         time=lambda: time.time(),
         sleep=recorded.append,
+        process_time=lambda: 0,
         perf_counter=time.perf_counter,
         monotonic=lambda: sum(recorded),
     )

@@ -7,7 +7,7 @@ import re
 
 import pytest
 
-from splitcast.sources import mqtt_source
+from splitcast.sources import directory_source, mqtt_source
 from splitcast.storage.readings.changes import plan_post
 from tests.sources.test_http_source import create_mapping, list_codes
 from tests.support import datex
@@ -113,7 +113,17 @@ def test_older_file_replaces_no_value_that_a_newer_one_has_repeated(site, tmp_pa
         assert site.get_flows() == {(0, "a"): 10}
 
 
-def test_live_file_is_read_before_a_backlog_and_beside_a_looping_link(site, tmp_path):
+def test_short_backlog_is_read_in_order(site, tmp_path):
+    (directory := tmp_path / "in").mkdir()
+    for minute in range(5):
+        write_file(directory, f"{minute}.csv", format_csv(1, minute), 1000 * (5 - minute))
+    site.start_source(directory=str(directory))
+    site.wait_for_flows({(4, "a"): 1})
+    assert len(site.get_flows()) == 5
+
+
+def test_live_file_is_read_before_a_backlog_and_beside_a_looping_link(site, tmp_path, monkeypatch):
+    monkeypatch.setattr(directory_source, "MAX_ORDERED_BACKLOG_S", 0)
     (directory := tmp_path / "in").mkdir()
     (directory / "loop").symlink_to("loop")
     for minute in range(5):
@@ -127,26 +137,29 @@ def test_live_file_is_read_before_a_backlog_and_beside_a_looping_link(site, tmp_
 
 
 @needs_mosquitto
-def test_batch_keeps_the_order_of_parts_and_whole_values(site, tmp_path):
+def test_batch_keeps_the_order_of_parts_and_whole_values(site, tmp_path, monkeypatch):
+    monkeypatch.setattr(mqtt_source, "BATCH_DURATION_S", 0.5)
     header = "timestamp,detector_id,flow,period_s\n"
     with run_broker(tmp_path) as broker:
         site.start_source(mqtt=broker.url)
         site.run_poll()
-        parts, wholes = f"{START},a,4,30\n{START + 30},a,90,30\n", f"{START - 60},a,9,60\n"
-        broker.publish_messages(header + parts, header + wholes + f"{START},a,11,60\n")
-        site.wait_for_flows({(-1, "a"): 9})
-    assert site.get_flows() == {(-1, "a"): 9, (0, "a"): 11}
+        parts, wholes = f"{START + 60},a,4,30\n{START + 90},a,90,30\n", f"{START},a,9,60\n"
+        broker.publish_messages(header + parts, header + wholes + f"{START + 60},a,11,60\n")
+        site.wait_for_flows({(0, "a"): 9})
+    assert site.get_flows() == {(0, "a"): 9, (1, "a"): 11}
 
 
 @needs_mosquitto
-def test_redelivered_and_retained_messages_replace_no_correction(site, tmp_path):
+def test_redelivered_and_retained_messages_replace_no_correction(site, tmp_path, monkeypatch):
     with run_broker(tmp_path) as broker:
         site.start_source(mqtt=broker.url)
         site.run_poll()
+        monkeypatch.setattr(mqtt_source, "BATCH_DURATION_S", 0.5)
         broker.publish_messages(format_csv(9), retain=True)
         broker.publish_messages(format_csv(10), format_csv(11))
         site.wait_for_flows({(0, "a"): 11})  # the next poll would acknowledge them
         site.correct_flow(0, 50)
+        monkeypatch.setattr(mqtt_source, "MAX_BATCH_MESSAGE_COUNT", 1)
         site.start_source(mqtt=broker.url)
         site.run_poll()
         broker.publish_messages(format_csv(1, 1))

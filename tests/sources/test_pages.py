@@ -6,6 +6,7 @@ import pytest
 
 from splitcast.sources.link_header import find_next_link
 from splitcast.system.proxies import find_proxy_url
+from splitcast.transport.routes import find_proxy
 from tests.sources.test_directory_and_mqtt_sources import format_csv
 from tests.sources.test_http_source import create_mapping, get_query, list_codes
 from tests.support.feed_servers import format_reply, run_feed_server
@@ -129,12 +130,15 @@ def test_links_of_empty_pages_end(site, link):
 def test_no_proxy_may_list_address_ranges(site, monkeypatch):
     with run_feed_server(lambda _: format_reply(format_csv(1))) as proxy:
         monkeypatch.setenv("http_proxy", proxy.url)
-        monkeypatch.setenv("no_proxy", "[::1], fd00::/8,10.0.0.0/8,.example.org")
-        site.start_source(url="http://feed.invalid/flows")
-        assert not site.run_poll().errors
-    assert [request.path for request in proxy.requests] == ["http://feed.invalid/flows"]
+        monkeypatch.setenv("no_proxy", "[::1], fd00::/8,10.0.0.0/8,127.0.0.0/8,.example.org")
+        for url in ("http://feed.invalid/flows", f"{proxy.url}/direct"):
+            site.start_source(url=url)
+            assert not site.run_poll().errors
+    assert [request.path for request in proxy.requests] == ["http://feed.invalid/flows", "/direct"]
     hosts = "::1", "fd00::5", "10.1.2.3", "feed.example.org"
     assert not any(find_proxy_url("http", host, 80) for host in hosts)
+    monkeypatch.setenv("https_proxy", proxy.url)
+    assert not any(find_proxy(host, 443) for host in hosts)
 
 
 def test_reply_without_framing_leaves_no_validator_and_no_cache_may_answer(site):

@@ -90,6 +90,7 @@ def test_slow_parsing_keeps_the_connection(site, broker, monkeypatch):
     site.run_poll()
     broker.publish_messages(*(format_csv(1, minute) for minute in range(21)))
     assert site.run_polls(lambda poll: poll.errors or len(site.get_flows()) == 21).errors == []
+    assert not site.run_poll().errors
 
 
 @needs_mosquitto

@@ -101,7 +101,9 @@ def pop_description(options: dict[str, Any], site_directory: Path | None = None)
         saved = source.read_description(Path(name))
     if mapping_path := options.pop("mapping"):
         saved = msgspec.structs.replace(saved, mapping=read_mapping(mapping_path))
-    return source.create_description(fields, saved)
+    description = source.create_description(fields, saved)
+    source.check_mapping_options(description, msgspec.structs.asdict(description))
+    return description
 
 
 @click.command()

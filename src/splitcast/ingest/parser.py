@@ -60,7 +60,7 @@ class ReadingsParser:
         description = context.description
         self.mapping = description.mapping if isinstance(description, Source) else None
         self._spool = Spool()
-        self._single_rows = periods.SingleRowFiles()
+        self._short_files = periods.ShortFiles()
         self._incomplete: list[tuple[ParsedReadings, Samples]] = []
 
     def load_site_table(self, stream: IO[bytes], source: str) -> bool:
@@ -116,7 +116,7 @@ class ReadingsParser:
 
     def check_file_spacing(self) -> None:
         """Raise InputError if the files together show a period that none of them shows alone."""
-        self._single_rows.check_period()
+        self._short_files.check_period()
 
     def sum_remaining_parts(self) -> None:
         """Sum the finer readings that span several inputs, and reject the incomplete rest.
@@ -173,8 +173,8 @@ class ReadingsParser:
             context.source, target, interval_s, detectors.known_ids, facts, sample_set.findings
         )
         duplicates, interval_count = aggregation.Duplicates(), 0
-        if context.interval_s and not (max_cell_count or stated_period_s):
-            self._single_rows.add_file(sample_set, target)
+        if period_s == context.interval_s and not (max_cell_count or stated_period_s):
+            self._short_files.add_file(sample_set, target)
         for samples in sample_set.iterate_windows():
             if contradictions:
                 samples = periods.reject_contradictions(samples, sample_set, contradictions)

@@ -19,6 +19,7 @@ from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
 from splitcast.errors import InputError, SplitcastError
+from splitcast.system.proxies import is_proxy_bypassed
 
 SITES_DIRECTORY = "sites"
 RELAY_MEMBERS_FILE = "relay-members.json"
@@ -121,11 +122,14 @@ def open_url(
 ) -> Iterator[http.client.HTTPResponse]:
     """GET `url`, or POST `body`. Raise DownloadError unless the status is 200 or 304."""
     opener = urllib.request.OpenerDirector()
-    opener.add_handler(urllib.request.ProxyHandler())
     opener.add_handler(_DeadlineHandler(DOWNLOAD_TIMEOUT_S if body is None else POST_TIMEOUT_S))
     opener.add_handler(urllib.request.UnknownHandler())
     request = urllib.request.Request(url, body, {"Cache-Control": "max-age=0"} | (headers or {}))
     try:
+        parts = urlsplit(url)
+        port = parts.port or (443 if parts.scheme == "https" else 80)
+        if not is_proxy_bypassed(parts.hostname or "", port):
+            opener.add_handler(urllib.request.ProxyHandler())
         timeout_s = SOCKET_TIMEOUT_S if body is None else POST_TIMEOUT_S
         with opener.open(request, timeout=timeout_s) as response:
             if response.status not in (200, 304):

@@ -24,6 +24,9 @@ DEFAULT_PERIOD_S = 1.0
 RETRY_PERIOD_S = 60.0  # of a file that failed
 MAX_RETRIES_PER_S = 20  # of all failed files
 LIVE_SPAN_NS = 120 * 10**9  # before the newest file of a scan
+# A shorter backlog is read in order, so that no revision is pending once a later file is stored.
+MAX_ORDERED_BACKLOG_S = 10.0
+WRITE_DURATION_S = 0.02  # an estimate for one file
 BEHIND_AFTER_S = 60.0
 
 
@@ -43,6 +46,7 @@ class DirectoryPuller:
         self._stored_time = saved.state.source_time  # until the first files have been queued
         self._queue: list[tuple[_Priority, int, int, FileVersion]] = []  # a heap
         self._scan_count, self._caught_up_time = 0, time.monotonic()
+        self._read_duration_s = WRITE_DURATION_S  # of the last readable file
         self._uninspected: list[FileVersion] = []  # which may be site tables
         self._waits: dict[FileVersion, Wait] = {}
         # By code, and then by file in the order of their monotonic retry times
@@ -86,13 +90,16 @@ class DirectoryPuller:
             self._forget_file(file)
         self._scan_count += 1
         newest_time = max((file.modification_time for file in files), default=0)
+        new_count = sum(self._index.source_times[file] >= self._stored_time for file in files)
+        new_count += sum(item[0] != _Priority.REPETITION for item in self._queue) if files else 0
+        is_backlog_long = new_count * self._read_duration_s > MAX_ORDERED_BACKLOG_S
         for file in files:
             source_time = self._index.source_times[file]
             if source_time < self._stored_time:
                 self._uninspected.append(file)
                 heapq.heappush(self._queue, (_Priority.REPETITION, 0, -source_time, file))
             elif not self._load_site_table(file):
-                is_live = file.modification_time >= newest_time - LIVE_SPAN_NS
+                is_live = is_backlog_long and file.modification_time >= newest_time - LIVE_SPAN_NS
                 order = (_Priority.LIVE, -self._scan_count) if is_live else (_Priority.BACKLOG, 0)
                 heapq.heappush(self._queue, (*order, source_time, file))
         if files:
@@ -135,6 +142,7 @@ class DirectoryPuller:
         source_time, name = self._index.source_times[file], format_file_name(file.name)
         poll = Poll(source_time=source_time, records_repetitions=True, has_backlog=True)
         self._forget_file(file)
+        start_cpu_s = time.process_time()
         try:
             with (self._directory / file.name).open("rb") as stream:
                 document, _ = self._reader.open_document(stream, name)
@@ -142,6 +150,7 @@ class DirectoryPuller:
             # Otherwise a later scan finds the new version.
             if identify_file(file.name, (self._directory / file.name).stat()) == file:
                 poll.results = results
+                self._read_duration_s = WRITE_DURATION_S + time.process_time() - start_cpu_s
         except OSError as error:  # if the file was removed, the next scan ends this failure
             self._record_failure(
                 file, build_read_error(name, error), isinstance(error, FileNotFoundError)

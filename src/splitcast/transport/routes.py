@@ -56,9 +56,10 @@ def find_proxy(host: str, port: int) -> Proxy | None:
     """Return the proxy that `https_proxy` names, unless `no_proxy` exempts the address."""
     if not (url := os.environ.get("https_proxy") or os.environ.get("HTTPS_PROXY")):
         return None
-    from urllib.request import proxy_bypass  # a site without a proxy saves its memory
+    # A site without a proxy saves the memory of urllib.
+    from splitcast.system.proxies import is_proxy_bypassed
 
-    if proxy_bypass(format_address(host, port)):
+    if is_proxy_bypassed(host, port):
         return None
     with suppress(ValueError):
         parts = urlsplit(url if "://" in url else f"http://{url}")

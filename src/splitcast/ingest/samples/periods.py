@@ -8,6 +8,7 @@ import math
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import replace
+from itertools import islice
 
 import numpy as np
 from numpy.typing import NDArray
@@ -38,8 +39,8 @@ MAX_JITTER = 1 / 8  # of a coarser period
 OPTION = format_option("source_interval")
 
 
-class SingleRowFiles:
-    """Collects the files of an import in which no detector has two times, and so a spacing."""
+class ShortFiles:
+    """Collects the files of an import whose rows are too few to show their period."""
 
     def __init__(self) -> None:
         self._rows: SampleSet | None = None
@@ -47,7 +48,11 @@ class SingleRowFiles:
         self._file_count = 0
 
     def add_file(self, sample_set: SampleSet, target: Quantity) -> None:
-        if sample_set.has_several_times and _measure_spacing(sample_set).gap_counts:
+        first_rows = islice(_iterate_unstated(sample_set), 1)
+        if (
+            sample_set.context.interval_s
+            in Spacing(first_rows, sample_set.count_series()).gap_counts
+        ):
             return
         for samples in filter(len, _iterate_unstated(sample_set)):
             if self._rows is None:

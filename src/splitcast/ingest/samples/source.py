@@ -204,15 +204,20 @@ class _SavedDescriptions(msgspec.Struct, kw_only=True, forbid_unknown_fields=Tru
     sources: dict[str, Source]
 
 
-def create_description(fields: Mapping[str, object], saved: Source) -> Source:
-    """Return `saved`, overridden by the `fields` that are not None."""
+def check_mapping_options(source: Source, fields: Mapping[str, object]) -> None:
+    """Raise InputError if the mapping of `source` would ignore one of `fields` that is not None."""
     given = {name for name, value in fields.items() if value is not None}
-    if saved.mapping and (
+    if source.mapping and (
         unused := given & {*SourceDescription.__struct_fields__} - MAPPING_OPTIONS
     ):
         raise InputError(
             f"{format_option(min(unused))} has no effect beside a mapping; state it in the mapping"
         )
+
+
+def create_description(fields: Mapping[str, object], saved: Source) -> Source:
+    """Return `saved`, overridden by the `fields` that are not None."""
+    check_mapping_options(saved, fields)
     values = {name: getattr(saved, name) for name in SourceDescription.__struct_fields__}
     values |= {name: value for name, value in fields.items() if value is not None}
     try:

@@ -1,0 +1,13 @@
+# QB9: An index among XML siblings restarts at each block
+
+State: fixed
+
+Found by the independent tester `connectors`, a model. 18 values got wrong times, and 1,422 were rejected.
+
+**Cause.** Streaming removes the records of earlier blocks.
+
+**Fix.** A mapping whose expressions select a record's siblings reads the whole document.
+
+**Cost.** That document may have 1,000,000 elements.
+
+**Test.** tests/ingest/test_mappings.py: `test_index_among_siblings_continues_across_blocks`.

@@ -1,0 +1,49 @@
+# The state of a pulled source
+
+## The problem
+
+Independent testers found 24 bugs in pulled sources. Most had one of four causes: an input counted as finished before its rows were stored, its order came from the receiver's clock,
+a backlog was all or nothing, and slow work ran in the receiving loop. The first three need state that survives a failover, and the process had none.
+
+## Where the state lives
+
+It is a record of the reading store, written in the transaction of the readings, for the reasons in [pulled-sources.md](pulled-sources.md). The store knows its session, its highest source time,
+its progress and its expired span, since a restore must merge those. Site tables, held documents, receipts and queued messages are named documents that only the process decodes.
+Documents are saved with a poll's first operation, and deletions and progress with its last. A crash between them then repeats work at the same source time, which has no effect.
+
+## Options
+
+These were compared by their failure cases, unless they have figures.
+
+| Problem | Option | Result |
+|---|---|---|
+| A former trainer writes | Check the lease before the write | A pause after the check defeats it. |
+| | Put the epoch into the source time | It orders nothing at a site without replicas, and a recovery may reuse an epoch. |
+| | A session token in the state machine (chosen) | A former trainer may begin a session too. Its inputs are then newer than that write, and the true trainer starts again. |
+| A message must wait | Do not acknowledge it | Mosquitto sends 20 at a time, so the table behind them never arrives. MQTT also requires acknowledgments in order. |
+| | Keep it in memory | A restart loses it. |
+| | Save every message first | A national feed would send megabytes per minute through the replicas' log. |
+| | Save only what waits (chosen) | For DATEX II, that is the site's own unmatched records. |
+| Future rows of a URL | Hold them all | A day's table with zeros for later hours would store those zeros. So only a reply whose `Date` is after its rows is held. |
+| A long gap | Store the pages that fit, and move `{{since}}` | It loses readings if the feed is ordered by detector. |
+| | Windows by `{{now}}`, newest first (chosen) | The forecasts need the newest most, and a window that fails goes last. |
+| Many small messages | A write per 20 messages | 7,899 of 20,000 readings at 667 messages per second |
+| | Queue them, and parse each alone | Parsing takes 1.1 ms per message, so 72% of a core before any write. It was not built. |
+| | Queue them, and parse them together (chosen) | 20,000 of 20,000 |
+| The order of files | Always the newest first | One wrong reading of 64,282 under faults: an older file's revision followed a correction. |
+| | In order, unless the backlog exceeds 10 s (chosen) | See below. |
+
+## Checks on real processes
+
+All ran on four cores of a busy machine, once each.
+
+- A site of 20,000 detectors started after a day's outage of a paged feed with `{{since}}` and `{{now}}`. It had live readings after 11 s, and the 28.8 million of the gap after 137 s. The source's process peaked at 131 MB.
+  The export of one detector was compared, and was exact.
+- `sources/load_and_check.py` ran a URL, a directory and a broker at three replicas, with kills and pauses. After the change to the order of files, three runs with 40 faults had exactly the 216,550 expected readings.
+- A site of 0.7.0 with all three kinds of source, a retained message and three corrections was upgraded. It stored what had queued, and replaced nothing.
+
+## Limits
+
+- During a long backlog, a revision that was published before an operator's correction may be stored after it, although later readings are already visible.
+- A deleted source's documents stay in the store, like its name's memory. A source of the same name continues from them.
+- A gap without `{{now}}` must fit `--max-megabytes` page by page. One whose readings have lanes is buffered in `TMPDIR`, and stored at its end.
