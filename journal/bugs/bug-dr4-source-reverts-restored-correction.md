@@ -6,7 +6,7 @@ Found by the independent tester `recovery`, a model. It replaced 30 of 30.
 
 **Cause.** A restore only filled the gaps in the record of sent values.
 
-**Fix.** The value with the later source time wins, and each cell keeps its own source time.
+**Fix.** The value with the later source time wins if the backup has a correction of it, and each cell keeps its own source time.
 
 **Cost.** None.
 

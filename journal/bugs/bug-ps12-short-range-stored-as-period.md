@@ -6,7 +6,7 @@ Found by the independent tester `public`, a model. 30 was stored for 93.
 
 **Cause.** A row's period was the maximum of its range and its stated period.
 
-**Fix.** The range counts, unless it merely ends at the last second or minute of the stated period.
+**Fix.** The range counts, unless it merely ends a little before the stated period, or at its last minute.
 
 **Cost.** None.
 

@@ -6,7 +6,7 @@ Found by the independent tester `connectors`, a model. With `absent_lanes = "zer
 
 **Cause.** A record that was rejected early looked absent.
 
-**Fix.** It makes its reading incomplete. If its time is unknown, that holds for all readings of its detector in the input.
+**Fix.** It makes its reading incomplete. If its time is unknown, that holds for each reading of its detector that lacks its lane.
 
 **Cost.** Those readings are rejected.
 

@@ -6,8 +6,8 @@ Found by the independent tester `connectors`, a model. 18 values got wrong times
 
 **Cause.** Streaming removes the records of earlier blocks.
 
-**Fix.** A mapping whose expressions select a record's siblings reads the whole document.
+**Fix.** A mapping whose expressions select a record's siblings gets all records of a parent in one block.
 
-**Cost.** That document may have 1,000,000 elements.
+**Cost.** One parent may have 1,000,000 elements.
 
 **Test.** tests/ingest/test_mappings.py: `test_index_among_siblings_continues_across_blocks`.

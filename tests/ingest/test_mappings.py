@@ -337,7 +337,9 @@ def test_longer_period_of_a_mapping_is_divided_in_any_file(tmp_path):
     assert block.values["flow"].ravel().tolist() == [2] * 10
 
 
-@pytest.mark.parametrize(("fault", "minutes"), [({"lane": None}, [1]), ({"t": "noon"}, [])])
+@pytest.mark.parametrize(
+    ("fault", "minutes"), [({"lane": None}, [1]), ({"t": "8 pm"}, []), ({"t": "Total"}, [0, 1])]
+)
 def test_rejected_class_does_not_count_as_zero(fault, minutes):
     records = [{"id": "a", "t": START + 60 * x, "lane": "truck", "n": 5} for x in range(2)]
     records.append({"id": "a", "t": START, "lane": "car", "n": 50} | fault)
@@ -345,10 +347,42 @@ def test_rejected_class_does_not_count_as_zero(fault, minutes):
     assert get_values(parsed) == {(START + 60 * minute, "a", "flow"): 5 for minute in minutes}
 
 
-def test_literal_z_of_a_time_format_is_utc():
-    fields = {"time_format": "%Y-%m-%dT%H:%M:%SZ", "time_zone": "Europe/Berlin"}
-    parsed = parse_document([{"id": "a", "t": TIME, "n": 5}], **fields)
+@pytest.mark.parametrize(("zone", "offset_s"), [(None, 0), ("Europe/Berlin", 3600)])
+def test_literal_z_of_a_time_format_is_utc(zone, offset_s):
+    configuration = create_configuration(create_parameters(time_zone="Europe/Berlin"))
+    fields = DEFAULTS | {"time_format": "%Y-%m-%dT%H:%M:%SZ", "time_zone": zone}
+    parser = create_site_parser(
+        Source(mapping=msgspec.convert(fields, FeedMapping)), configuration, NOW
+    )
+    parsed = parser.parse_stream(
+        io.BytesIO(json.dumps({"id": "a", "t": TIME, "n": 5}).encode()), "input"
+    )
+    assert get_values(parsed) == {(START - offset_s, "a", "flow"): 5}
+
+
+def test_range_that_ends_a_little_early_has_the_stated_period():
+    parsed = parse_document([{"id": "a", "t": f"{TIME}/{TIME[:17]}57Z", "n": 5}])
     assert get_values(parsed) == {(START, "a", "flow"): 5}
+
+
+def test_title_with_the_id_does_not_make_each_row_a_header():
+    parsed = parse_document(f"a,,\nid,t,n\na,{TIME},5\n", format="csv", header_rows=2)
+    assert get_values(parsed) == {(START, "a", "flow"): 5}
+
+
+def test_records_that_count_their_siblings_are_still_streamed(monkeypatch):
+    monkeypatch.setattr(xpath_records, "BLOCK_SIZE", 1 << 16)
+    monkeypatch.setattr("splitcast.ingest.formats.xml_stream.MAX_TREE_ELEMENT_COUNT", 10_000)
+    rows = (f'<r id="a" t="{START + 60 * x}"><l k="1">2</l><l k="2">3</l></r>' for x in range(5000))
+    fields = {"records": "//l", "detector": "../@id", "time": "../@t", "format": "xml"}
+    fields |= {
+        "lane": "@k",
+        "lane_count": "count(../l)",
+        "flow": {"value": ".", "unit": "veh/interval"},
+    }
+    assert (
+        list(get_values(parse_document(f"<s>{''.join(rows)}</s>", **fields)).values()) == [5] * 5000
+    )
 
 
 @pytest.mark.parametrize(

@@ -86,6 +86,37 @@ def test_failing_window_holds_up_no_other_and_is_requested_again(site, feed, wal
     site.wait_for_flows(list_flows())
 
 
+@pytest.mark.parametrize("query", ["", "&until={{now:unix}}"])
+@pytest.mark.parametrize("error_page", [None, "Database timeout\n", "<html>\n<body>\n</html>\n"])
+def test_gap_is_not_closed_by_a_limited_reply_or_an_error_page(site, wall_clock, query, error_page):
+    def answer_request(request):
+        times = {name: int(text) for name, text in get_query(request).items()}
+        if failures:
+            return failures.pop()
+        if times["since"] < wall_clock.now - 900 and error_pages:
+            return format_reply(error_pages.pop())
+        times = range(max(times["since"], START), times.get("until", wall_clock.now), 60)
+        return format_reply("id,t,n\n" + "".join(f"a,{time},1\n" for time in times[:40]))
+
+    wall_clock.now, failures, error_pages = START + 300, [], [error_page] * bool(error_page)
+    with run_feed_server(answer_request) as feed:
+        url = feed.url + "/?since={{since:unix}}" + query
+        site.start_source(create_mapping(format="csv", records="@"), url=url, overlap=300)
+        site.run_poll()
+        wall_clock.now += 60 * OUTAGE_MINUTE_COUNT
+        failures.append(format_reply(status=503))
+        site.run_polls(lambda poll: not poll.errors)
+    assert site.get_flows() == list_flows()
+
+
+def test_since_that_is_added_later_follows_the_newest_reading(site, feed, wall_clock):
+    site.start_source(create_mapping(), url=f"{feed.url}/?since={START}&offset=0")
+    site.run_poll()
+    wall_clock.now += 60 * OUTAGE_MINUTE_COUNT
+    start_source(site, feed)
+    site.wait_for_flows(list_flows())
+
+
 def test_feed_that_refuses_a_past_now_is_requested_with_the_present(site, feed, wall_clock):
     start_source(site, feed, "&nonce={{now:unix}}")
     site.run_poll()

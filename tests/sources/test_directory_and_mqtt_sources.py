@@ -113,6 +113,28 @@ def test_older_file_replaces_no_value_that_a_newer_one_has_repeated(site, tmp_pa
         assert site.get_flows() == {(0, "a"): 10}
 
 
+def test_zeros_that_fill_the_rest_of_a_file_are_not_stored_later(site, tmp_path, wall_clock):
+    (directory := tmp_path / "in").mkdir()
+    write_file(directory, "day.csv", format_csv(5) + f"{START + 60},a,0\n{START + 120},a,0\n", 0)
+    wall_clock.now = START + 59
+    site.start_source(directory=str(directory))
+    read_all_files(site)
+    wall_clock.now += 600
+    read_all_files(site)
+    assert site.get_flows() == {(0, "a"): 5}
+
+
+def test_rewritten_file_causes_no_write_of_its_repetitions(site, tmp_path):
+    (directory := tmp_path / "in").mkdir()
+    site.start_source(directory=str(directory))
+    commit_ids = set()
+    for age_s in (2, 1):
+        write_file(directory, "day.csv", format_csv(5), age_s)
+        site.run_polls(lambda poll: poll.results)
+        commit_ids.add(site.store.environment.get_commit_id())
+    assert len(commit_ids) == 1
+
+
 def test_short_backlog_is_read_in_order(site, tmp_path):
     (directory := tmp_path / "in").mkdir()
     for minute in range(5):
@@ -184,6 +206,26 @@ def test_burst_is_acknowledged_unparsed_and_shares_writes(site, tmp_path, monkey
         site.wait_for_flows(expected | ({(0, "a"): 9} if len(last_rows) == 1 else {}))
     site.run_polls(lambda poll: "source_unreachable" in list_codes(poll))
     assert not any("queued" in name for name in site.service.read_saved_source("feed").documents)
+
+
+@needs_mosquitto
+def test_restored_queue_is_not_stored_with_a_later_message(site, tmp_path, monkeypatch):
+    monkeypatch.setattr(mqtt_source, "MIN_BURST_MESSAGE_COUNT", 1)
+    monkeypatch.setattr(mqtt_source, "MAX_QUEUE_DELAY_S", 60)
+    with run_broker(tmp_path) as broker:
+        site.start_source(mqtt=broker.url)
+        site.run_poll()
+        broker.publish_messages(format_csv(10))
+        site.run_polls(lambda poll: poll.documents)
+        backup = site.copy_store()
+        broker.publish_messages(format_csv(11))
+        site.wait_for_flows({(0, "a"): 11})
+        site.restore_store(backup)
+        site.start_source(mqtt=broker.url)
+        monkeypatch.setattr(mqtt_source, "BATCH_DURATION_S", 1)
+        broker.publish_messages(format_csv(1, 1))
+        site.wait_for_flows({(1, "a"): 1})
+    assert site.get_flows() == {(0, "a"): 11, (1, "a"): 1}
 
 
 @needs_mosquitto

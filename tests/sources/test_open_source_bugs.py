@@ -2,10 +2,11 @@
 
 import pytest
 
-from tests.sources.test_directory_and_mqtt_sources import format_csv
+from tests.sources.test_directory_and_mqtt_sources import format_csv, read_all_files, write_file
 from tests.sources.test_http_source import create_mapping
 from tests.sources.test_split_lanes import format_lanes
 from tests.support.feed_servers import format_reply, needs_mosquitto, run_broker, run_feed_server
+from tests.support.readings import START
 
 
 @needs_mosquitto
@@ -35,3 +36,15 @@ def test_reply_that_omits_a_lane_gives_no_partial_sum(site):
         for _ in range(2):
             site.run_poll()
     assert site.get_flows() == {(0, "a"): 3}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="PS28: the time of a file's first read is not kept"
+)
+def test_restart_does_not_store_the_zeros_that_filled_a_file(site, tmp_path, wall_clock):
+    (directory := tmp_path / "in").mkdir()
+    write_file(directory, "day.csv", format_csv(5) + f"{START + 60},a,0\n{START + 120},a,0\n", -59)
+    for wall_clock.now in (START + 59, START + 600):
+        site.start_source(directory=str(directory))
+        read_all_files(site)
+    assert site.get_flows() == {(0, "a"): 5}

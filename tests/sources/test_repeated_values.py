@@ -163,17 +163,20 @@ def test_pulled_values_expire_with_their_readings(store, monkeypatch):
 def test_restore_replaces_the_older_values_of_a_rolled_back_record(store, tmp_path):
     with closing(ReadingStore(tmp_path / "backup", 60)) as backup:
         for each in (store, backup):
-            pull_block(each, create_block([0, 1], flow=4))
+            pull_block(each, create_block([0, 1, 2], flow=4))
         pull_block(backup, create_block([0], flow=5), source_time=9)
+        backup.apply_operation(plan_post(create_block([0], flow=20)))
+        pull_block(backup, create_block([2], flow=5), source_time=9)
         Restoration(store, backup, {}, 0).fill_gaps(store.apply_operation, "restore")
     store.apply_operation(plan_post(create_block([0], flow=20)))  # the import of different.csv
-    pull_block(store, create_block([0], flow=5), source_time=10)
+    pull_block(store, create_block([0, 2], flow=5), source_time=10)
     pull_block(store, create_block([1], flow=6), source_time=2)
-    assert get_flows(store) == {(0, "a"): 20, (1, "a"): 6}
+    assert get_flows(store) == {(0, "a"): 20, (1, "a"): 6, (2, "a"): 5}
 
 
-def test_values_that_expired_in_format_4_stay_removed(store, wall_clock):
-    for minute in (0, 100):  # release 0.7.0 saved no state
+@pytest.mark.parametrize("is_young", [False, True])
+def test_values_that_expired_in_format_4_stay_removed(store, wall_clock, is_young):
+    for minute in (200,) if is_young else (0, 40, 200):  # release 0.7.0 saved no state
         (operation,) = plan_pull([ReadingParts(0, create_block([minute], flow=4))], Pull("feed", 1))
         store.apply_operation(operation)
     with store.open_records(is_read_only=False) as records:
@@ -181,8 +184,8 @@ def test_values_that_expired_in_format_4_stay_removed(store, wall_clock):
         records.delete_chunk(index, records.read_chunk(index))
         records.metadata.expiry_end = (index + 1) * store.chunk_span_s
         records.write_metadata()
-    pull_block(store, create_block([0, 100], flow=5), source_time=2)
-    assert get_flows(store) == {(100, "a"): 5}
+    pull_block(store, create_block([0, 200], flow=5), source_time=2)
+    assert (get_flows(store)[200, "a"], (0, "a") in get_flows(store)) == (5, is_young)
 
 
 def test_poll_of_only_unaligned_rows_reaches_the_observer(site):

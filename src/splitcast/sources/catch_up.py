@@ -90,6 +90,7 @@ class CatchUp:
         start, end = max(gap[0], gap[1] - self._window_s) if is_bounded else gap[0], gap[1]
         remaining = [(gap[0], start)] * (gap[0] < start)
         piece_count, start_time, failed = 0, time.monotonic(), []
+        newest = 0
         try:
             since, until = self.compute_since(start), end if is_bounded else 0
             with closing(PageFetcher(self._reader, since, until, must_be_complete=True)) as fetcher:
@@ -99,10 +100,12 @@ class CatchUp:
                         raise SourceError("source_waiting", "past readings wait for the clock")
                     if poll.find_newest_timestamp() > end + self._reader.settings.overlap + HOUR_S:
                         self._has_upper_bound &= not is_bounded  # {{now}} has another purpose
-                    piece_count += 1
+                    piece_count, newest = piece_count + 1, max(newest, poll.find_newest_timestamp())
                     self._save_progress(poll, self.progress)
                     yield poll
-            if piece_count == 1 and time.monotonic() - start_time < PIECE_DURATION_S:
+            if start < newest < end - self._interval_s:  # the feed may limit the rows of a reply
+                remaining.insert(0, (newest, end))
+            elif piece_count == 1 and time.monotonic() - start_time < PIECE_DURATION_S:
                 self._window_s = max(min(2 * self._window_s, DAY_S), self._window_s)
             self._error, self._retry_delay_s = None, MIN_RETRY_DELAY_S
         except SourceError as error:

@@ -12,6 +12,7 @@ from typing import IO, NamedTuple, cast
 
 from splitcast.errors import InputError, StorageError
 from splitcast.ingest.formats.datex_site_table import SiteTable
+from splitcast.ingest.formats.expressions import format_value
 from splitcast.ingest.formats.mapped_format import create_record_reader
 from splitcast.ingest.parser import (
     HEAD_SIZE,
@@ -21,7 +22,7 @@ from splitcast.ingest.parser import (
     create_site_parser,
 )
 from splitcast.ingest.request import GZIP_SIGNATURE
-from splitcast.ingest.samples.mapping import ALL_LANES
+from splitcast.ingest.samples.mapping import ALL_LANES, list_texts
 from splitcast.ingest.samples.report import ParsedReadings
 from splitcast.ingest.samples.source import find_options
 from splitcast.ingest.samples.timestamps import format_timestamp
@@ -41,6 +42,7 @@ class PageSummary(NamedTuple):
     names: frozenset[str]  # this and the next are fields of RecordReader
     has_record_list: bool | None
     is_empty: bool  # it has no records, and not merely none that pass a filter
+    is_data: bool  # it has a record with a detector, or an empty list of records
 
 
 class Wait(NamedTuple):
@@ -91,7 +93,9 @@ class DocumentReader:
 
         A row of an unknown detector is finished, since the source restarts with a new detector.
         """
-        valid_time = min((item.findings.first_future_time for item in results), default=math.inf)
+        valid_time = min(
+            (item.findings.future_rows.get_valid_time() for item in results), default=math.inf
+        )
         if any(item.findings.unmatched_records for item in results):
             self.needs_table = True
             return Wait(valid_time, self.sites.change_count)
@@ -173,6 +177,8 @@ class DocumentReader:
         mapping = self.task.source.mapping
         if not (mapping and contents) or mapping.lane_count == ALL_LANES:
             return None
+        if any(item.where for item in mapping.get_quantities().values()):
+            return None
         try:
             pages = [self.open_document(io.BytesIO(content), "")[0] for content in contents]
             (result,) = self.parse_documents(pages, "a message")
@@ -194,12 +200,22 @@ class DocumentReader:
         assert parser.mapping
         with _name_errors(name):
             reader = create_record_reader(parser.mapping, parser.context)
-            for _ in reader.iterate_records(stream):
-                pass
+            get_ids = [
+                reader.compile_expression("detector", x)
+                for x in list_texts(parser.mapping.detector)
+            ]
+            has_record = has_detector = False
+            for record in reader.iterate_records(stream):
+                has_record = True
+                if record is not None and not has_detector:
+                    has_detector = all(format_value(get_id(record)) for get_id in get_ids)
         stream.seek(0)
         count = reader.outer_record_count
         is_empty = not (count or reader.has_filter)
-        return PageSummary(count, reader.next_page, reader.names, reader.has_record_list, is_empty)
+        is_data = has_detector or (not has_record and bool(count or reader.has_record_list))
+        return PageSummary(
+            count, reader.next_page, reader.names, reader.has_record_list, is_empty, is_data
+        )
 
     def _create_parser(self, stream: IO[bytes]) -> ReadingsParser:
         """A workbook cannot be posted, so it is read like a file."""

@@ -153,11 +153,11 @@ class PageFetcher:
     def _check_page(self, summary: PageSummary, has_next_page: bool) -> None:
         """Some servers send an error with the status 200. It must not count as the last page."""
         reader = self._reader
-        if summary.record_count or summary.has_record_list:
+        if summary.is_data:
             reader.page_names |= summary.names
         elif not has_next_page and (self.request_count > 1 or self._must_be_complete):
             # JSON that has announced this page must give it a list, or at least nothing else.
-            is_list_expected = self._is_page_promised and summary.has_record_list is not None
+            is_list_expected = self._is_page_promised and summary.has_record_list is False
             if not summary.names <= (set() if is_list_expected else reader.page_names):
                 message = (
                     f"page {self.request_count} of {self._name} lacks the mapping's records, and "

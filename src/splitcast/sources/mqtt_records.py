@@ -92,6 +92,7 @@ class MessageQueue:
         names = sorted(name for name in documents if name.startswith(QUEUE_PREFIX))
         self._documents = deque((name, documents[name]) for name in names)
         self._byte_count = sum(len(content) for _, content in self._documents)
+        self._last_source_time = 0  # of the last document that this process has saved
 
     def __len__(self) -> int:
         return len(self._documents)
@@ -102,17 +103,25 @@ class MessageQueue:
 
     def save_messages(self, poll: Poll, messages: list[Message]) -> None:
         """The source time of `poll` must be new."""
-        name, content = f"{QUEUE_PREFIX}{poll.source_time:020}", msgpack.encode(messages)
+        previous_time = self._last_source_time if self._documents else 0
+        name = f"{QUEUE_PREFIX}{poll.source_time:020}/{previous_time:020}"
+        content, self._last_source_time = msgpack.encode(messages), poll.source_time
         poll.documents[name] = content
         self._documents.append((name, content))
         self._byte_count += len(content)
 
     def take_messages(self) -> tuple[list[Message], list[str]]:
-        """Return the oldest ones, and the documents to delete once they are stored."""
-        messages, names, size = list[Message](), [], 0
+        """Return the oldest ones, and the documents to delete once they are stored.
+
+        No other message has come between them. A restore may add documents that are long stored,
+        so each name ends with the source time of the document that it directly follows.
+        """
+        messages, names, size = list[Message](), list[str](), 0
         while (
             self._documents and len(messages) < MAX_SLICE_MESSAGE_COUNT and size < MAX_SLICE_BYTES
         ):
+            if names and self._documents[0][0].split("/")[-1] != names[-1].split("/")[1]:
+                break
             name, content = self._documents.popleft()
             messages += msgpack.decode(content, type=list[Message])
             names.append(name)

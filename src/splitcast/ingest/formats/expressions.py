@@ -16,7 +16,7 @@ class RecordReader(Protocol):
     outer_record_count: int  # the results of the first `records` expression, in the last document
     next_page: str  # of the last document
     names: frozenset[str]  # its outermost keys, elements or column labels
-    has_record_list: bool | None  # that expression has selected anything; None in XML
+    has_record_list: bool | None  # that expression has selected anything; None unless it is JSON
     has_filter: bool  # that expression may omit records
 
     def compile_expression(self, key: str, text: str) -> Expression:

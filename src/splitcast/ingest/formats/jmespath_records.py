@@ -8,7 +8,7 @@ import csv
 import io
 import json
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import chain, islice, zip_longest
 from typing import IO, Any
 
@@ -95,9 +95,11 @@ class JmespathReader:
 
     def iterate_records(self, stream: IO[bytes]) -> Iterator[dict[str, Any] | None]:
         self.outer_record_count, self.next_page = 0, ""
-        self.names, self.has_record_list = frozenset(), False
+        self.names = frozenset()
+        self.has_record_list = False if self._mapping.format == "json" else None
         for document in self._iterate_documents(stream):
             if document is None:
+                self.names = self.names or frozenset(["an unreadable line"])
                 yield None
                 continue
             self.next_page = format_value(self._next_page(document))
@@ -127,7 +129,8 @@ class JmespathReader:
         values = selected if isinstance(selected, list) else [selected] * (selected is not None)
         if not level:
             self.outer_record_count += len(values)
-            self.has_record_list = self.has_record_list or selected is not None
+            if self._mapping.format == "json":
+                self.has_record_list = selected is not None
         for index, value in enumerate(values):
             record = dict(value) if isinstance(value, dict) else {"_value": value}
             record.update(_parent=parent, _root=root, _index=index)
@@ -146,7 +149,7 @@ class JmespathReader:
                 return
             lines = self._iterate_lines(stream, encoding)
             if self._mapping.format == "csv":
-                yield from _iterate_rows(lines, self._mapping.header_rows)
+                yield from _iterate_rows(lines, self._mapping.header_rows, self._set_labels)
             else:
                 yield from map(_parse_line, filter(str.strip, lines))
         except UnicodeError as error:
@@ -158,6 +161,9 @@ class JmespathReader:
             hint = '; for JSON Lines, set format = "jsonl"' * str(error).startswith("Extra data")
             name = self._mapping.format.upper()
             raise InputError(f"{source} is not valid {name}: {error}{hint}") from error
+
+    def _set_labels(self, labels: list[str]) -> None:
+        self.names = frozenset(labels)
 
     def _iterate_lines(self, stream: IO[bytes], encoding: str) -> Iterator[str]:
         text = io.TextIOWrapper(stream, encoding=encoding, newline="")
@@ -201,18 +207,25 @@ def _iterate_body(lines: Iterator[str], delimiter: str, column_count: int) -> It
             yield from _split_lines([line], delimiter)
 
 
-def _iterate_rows(lines: Iterator[str], header_row_count: int) -> Iterator[dict[str, Any] | None]:
+def _iterate_rows(
+    lines: Iterator[str], header_row_count: int, set_labels: Callable[[list[str]], None]
+) -> Iterator[dict[str, Any] | None]:
     """`_row` has the cells by position, and `_cells` has each with the labels above it."""
     head = list(islice(filter(str.strip, lines), header_row_count + 1))
     unquoted_head = QUOTED_CELL_PATTERN.sub("", "".join(head))
     delimiter, lines = max(DELIMITERS, key=unquoted_head.count), chain(head, lines)
     header_rows = list(islice(_split_lines(lines, delimiter), header_row_count))
     headers = list(map(list, zip_longest(*header_rows, fillvalue="")))
+    labels = {label for row in header_rows[:1] for label in row if label}
+    set_labels(sorted(labels))
     # A count may equal a label that is a number.
-    words = {label for row in header_rows[:1] for label in row if any(map(str.isalpha, label))}
+    words = {label for label in labels if any(map(str.isalpha, label))}
     rows = _iterate_body(lines, delimiter, len(headers))
     for row in rows:
-        if 2 * len(words.intersection(row)) > len(words):  # files that were concatenated
+        # Files may be concatenated. A single word may be a detector's id, which each row repeats.
+        if 2 * len(words.intersection(row)) > len(words) and (
+            len(words) > 1 or 2 * sum(cell in labels for cell in row) > sum(map(bool, row))
+        ):
             header_rows = [row, *islice(rows, header_row_count - 1)]
             headers = list(map(list, zip_longest(*header_rows, fillvalue="")))
             continue

@@ -107,7 +107,12 @@ class _MappedReader:
         self._get_period_index = self._compile_text("period_index", mapping.period_index or 0)
         self._value_readers = [self._compile_values(*item) for item in self._quantities.items()]
         self._get_index = lru_cache(BATCH_ROW_COUNT)(context.detectors.get_index)
-        convert = partial(convert_time, mapping=mapping, parser=self.sample_set.time_parser)
+        convert = partial(
+            convert_time,
+            mapping=mapping,
+            parser=self.sample_set.time_parser,
+            is_zone_stated=bool(self.sample_set.context.description.time_zone),
+        )
         self._convert_time = lru_cache(BATCH_ROW_COUNT)(convert)
 
     def add_document(self, stream: IO[bytes]) -> None:
@@ -172,17 +177,19 @@ class _MappedReader:
             row.error = str(error)
         is_valid = self._is_valid(record)
         if self._mapping.absent_lanes == "zero" and self.sample_set.lanes is not None:
-            self._check_usability(row, detector, self.sample_set.lanes)
+            self._check_usability(record, row, detector, self.sample_set.lanes)
         for index in range(self._width):
             values = (x[index % len(x)] if x and is_valid else math.nan for x in columns)
             self._add_row(replace(row, lane=f"{lane}{NAME_SEPARATOR}{index}", values=tuple(values)))
 
-    def _check_usability(self, row: _Row, detector: int, lanes: Lanes) -> None:
+    def _check_usability(self, record: Any, row: _Row, detector: int, lanes: Lanes) -> None:
         """The lane of a record that is rejected before its sum must not count as absent."""
         parser = self.sample_set.time_parser
         first, second, _ = (int(item) for item in parser.parse_texts([row.time])[:, 0])
         if row.time == ANY_TIME or first == INVALID_TIME:
-            lanes.record_unusable_row(detector, None)
+            text, lane = self._get_time(record), self._get_lane(record)
+            if any(map(str.isdigit, text)) or (lane and not text):  # unlike a footer such as Total
+                lanes.record_unplaced_row(detector, f"{lane}{NAME_SEPARATOR}0")
         elif row.error:
             for time in (first, second):
                 start = time - row.period_s if self.sample_set.is_end_time else time

@@ -14,14 +14,19 @@ EXCESS_DIGITS_PATTERN = re.compile(r"(?<=\.\d{6})\d+")  # %f reads at most micro
 
 
 def convert_time(
-    text: str, period_s: int, period_index: int, mapping: FeedMapping, parser: TimeParser
+    text: str,
+    period_s: int,
+    period_index: int,
+    mapping: FeedMapping,
+    parser: TimeParser,
+    is_zone_stated: bool,
 ) -> str:
     """Apply time_format and period_index, and move an unaligned time to the start of its period.
 
     Raise ValueError or OverflowError if that is impossible.
     """
     if formats := list_texts(mapping.time_format):
-        moment = _parse_formatted_time(text, formats, parser.zone)
+        moment = _parse_formatted_time(text, formats, parser.zone, is_zone_stated)
         if mapping.midnight == "end" and moment.time() == datetime.min.time():
             moment += timedelta(days=1)
         text = moment.isoformat(timespec="seconds")
@@ -37,7 +42,9 @@ def convert_time(
     return PASS_SEPARATOR.join(f"{time + period_index * period_s:010}" for time in times)
 
 
-def _parse_formatted_time(text: str, formats: tuple[str, ...], zone: tzinfo) -> datetime:
+def _parse_formatted_time(
+    text: str, formats: tuple[str, ...], zone: tzinfo, is_zone_stated: bool
+) -> datetime:
     text = EXCESS_DIGITS_PATTERN.sub("", text)
     for time_format in formats:
         # strptime's %Z knows only the zone of this machine, and discards it.
@@ -45,7 +52,11 @@ def _parse_formatted_time(text: str, formats: tuple[str, ...], zone: tzinfo) -> 
             moment = None
             with suppress(ValueError, re.error):
                 moment = datetime.strptime(text, time_format.replace("%Z", name))
-            if moment and not moment.tzinfo and LITERAL_UTC_PATTERN.search(time_format):
+            if (
+                moment
+                and not (moment.tzinfo or is_zone_stated)
+                and LITERAL_UTC_PATTERN.search(time_format)
+            ):
                 return moment.replace(tzinfo=UTC)
             if moment:
                 return _apply_abbreviation(moment, name, zone) if name else moment

@@ -51,14 +51,23 @@ class XmlStream:
         self.root: Element = None
         self._stream, self._source, self._max_cell_count = stream, source, max_cell_count
         self._element_count = self._kept_count = 0
-        is_utf16 = stream.read(2) in (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)
+        head = stream.read(3)
+        is_utf16 = head.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+        encoding = "utf-8-sig" if encoding and head == codecs.BOM_UTF8 else encoding
         # If it is set, it takes precedence over the document's declaration.
         self._encoding = "utf-16" if is_utf16 else encoding
 
     def iterate_blocks(
-        self, names: Collection[str], block_size: int, keeps_other_elements: bool
+        self,
+        names: Collection[str],
+        block_size: int,
+        keeps_other_elements: bool,
+        keeps_siblings: bool = False,
     ) -> Iterator[list[Element]]:
-        """Yield, for each block, the outermost complete elements with one of the local `names`."""
+        """Yield, for each block, the outermost complete elements with one of the local `names`.
+
+        With `keeps_siblings`, those of one parent are yielded together.
+        """
         tags = [f"{{*}}{name}" for name in names]
         try:
             parser = self._create_parser(tag=self._read_root_tag())
@@ -74,6 +83,8 @@ class XmlStream:
                     continue
                 open_path = self._list_open_path() if has_more else []
                 records = _find_records(self.root, tags, open_path)
+                if keeps_siblings:
+                    records = [item for item in records if item.getparent() not in open_path]
                 yield records
                 for record in records:
                     if (parent := record.getparent()) is not None:

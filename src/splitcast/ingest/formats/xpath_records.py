@@ -35,8 +35,9 @@ class XPathReader:
         self.names, self.has_filter = frozenset[str](), "[" in first
         self.has_record_list: bool | None = None
         match = STREAMED_PATH_PATTERN.fullmatch(first)
-        if match and not others and _selects_siblings(mapping, match[1], first):
-            match = None  # a block lacks the records of earlier blocks, and those of later ones
+        self._keeps_siblings = bool(
+            match and not others and _selects_siblings(mapping, match[1], first)
+        )
         self._streamed_names = [match[1]] if match else []
         first = f"descendant-or-self::{first[2:]}" if match else first
         self._record_paths = [_compile_path("records", text) for text in (first, *others)]
@@ -65,7 +66,9 @@ class XPathReader:
             stream, context.source, context.max_cell_count, remove_namespaces, encoding
         )
         self.outer_record_count = 0
-        for elements in document.iterate_blocks(self._streamed_names, BLOCK_SIZE, True):
+        for elements in document.iterate_blocks(
+            self._streamed_names, BLOCK_SIZE, True, self._keeps_siblings
+        ):
             self._document_values.clear()
             for element in elements:
                 yield from self._select_records(element, 0)

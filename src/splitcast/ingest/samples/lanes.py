@@ -36,7 +36,7 @@ class Lanes:
         self._detectors, self._is_absent_zero = detectors, is_absent_zero
         self._lane_count = lane_count
         self._stated_counts: dict[int, int] = {}  # by detector
-        self._unusable_detectors, self._unusable_keys = set[int](), set[int]()
+        self._unplaced_lanes, self._unusable_keys = set[tuple[int, str]](), set[int]()
         self._series: dict[tuple[int, str], int] = {}
         self._unreadable_speed_keys = np.zeros(0, np.int64)
 
@@ -61,12 +61,13 @@ class Lanes:
         """If the records of a detector state different counts, the largest applies to all."""
         self._stated_counts[detector] = max(lane_count, self._stated_counts.get(detector, 0))
 
-    def record_unusable_row(self, detector: int, start: int | None) -> None:
-        """Make the reading at `start` incomplete. If that is unknown, all of `detector` are."""
-        if start is None:
-            self._unusable_detectors.add(detector)
-        else:
-            self._unusable_keys.add(start << 24 | detector)
+    def record_unusable_row(self, detector: int, start: int) -> None:
+        """Make the reading of `detector` at `start` incomplete."""
+        self._unusable_keys.add(start << 24 | detector)
+
+    def record_unplaced_row(self, detector: int, lane: str) -> None:
+        """Its time is unknown, so make each reading of `detector` that lacks `lane` incomplete."""
+        self._unplaced_lanes.add((detector, lane))
 
     def list_detectors(self) -> NDArray[np.int32]:
         """Return the detector of each series."""
@@ -95,6 +96,10 @@ class Lanes:
         rows, including those with invalid values. Flow is summed, speed is weighted by flow, and
         occupancy is averaged.
         """
+        lane_times = [
+            (key[0], samples["timestamp"][samples["detector"] == self._series.get(key, -1)])
+            for key in self._unplaced_lanes
+        ]
         samples = self.restore_detectors(samples)
         samples = samples.take(np.argsort(get_keys(samples), kind="stable"))
         _, starts, counts = np.unique(get_keys(samples), return_index=True, return_counts=True)
@@ -106,9 +111,10 @@ class Lanes:
         is_complete &= np.maximum.reduceat(samples["period_s"], starts) == np.minimum.reduceat(
             samples["period_s"], starts
         )
-        if self._unusable_detectors or self._unusable_keys:
-            is_complete &= ~np.isin(sums["detector"], list(self._unusable_detectors))
+        if self._unusable_keys:
             is_complete &= ~np.isin(get_keys(sums), list(self._unusable_keys))
+        for detector, times in lane_times:
+            is_complete &= (sums["detector"] != detector) | np.isin(sums["timestamp"], times)
         flows, speeds, occupancies = (samples[name].astype(np.float64) for name in QUANTITIES)
         sums["flow"] = np.add.reduceat(flows, starts)
         sums["occupancy"] = np.add.reduceat(occupancies, starts) / counts

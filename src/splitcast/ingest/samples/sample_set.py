@@ -231,9 +231,7 @@ class SampleSet:
         if not np.count_nonzero(is_future := starts > self.context.now):
             return samples
         is_counted = is_future & (samples["period_s"] != REJECTED) & has_value(samples)
-        if is_counted.any():
-            first_time = min(self.findings.first_future_time, int(starts[is_counted].min()))
-            self.findings.first_future_time = first_time
+        self.findings.future_rows.add_rows(samples[is_counted], starts[is_counted])
         message = f"{subject} the future; it is {format_timestamp(self.context.now)}"
         return self.findings.reject_samples(samples, is_future, "future", message)
 
@@ -241,9 +239,10 @@ class SampleSet:
         """Set the `periods` of times that are ranges. Among end times, move those to their end."""
         periods = self.round_inclusive_periods(periods) * (samples["period_s"] != REJECTED)
         is_range = periods > 0
-        # A range may end at the last second or minute of the period that its row states.
-        stated = samples["period_s"]
-        is_inclusive = (stated == periods + 1) | ((stated == periods + 60) & (stated > 120))
+        # A range may end a little before the period that its row states, or at its last minute.
+        stated, shortfalls = samples["period_s"], samples["period_s"] - periods
+        is_inclusive = (shortfalls > 0) & (shortfalls <= np.maximum(stated // 10, 1))
+        is_inclusive |= (shortfalls == 60) & (periods % 60 == 0)
         samples["period_s"][is_range] = np.where(is_inclusive, stated, periods)[is_range]
         if self.is_end_time:
             samples["timestamp"] += samples["period_s"] * is_range

@@ -70,6 +70,28 @@ class InputFacts:
 
 
 @dataclass
+class FutureRows:
+    """The rows of an input that were rejected as `future`."""
+
+    first_time: float = np.inf
+    last_time: float = -np.inf
+    has_traffic: bool = False
+
+    def add_rows(self, samples: Samples, starts: NDArray[np.int64]) -> None:
+        if len(samples):
+            self.first_time = min(self.first_time, int(starts.min()))
+            self.last_time = max(self.last_time, int(starts.max()))
+            others = np.fmax(samples["speed"], samples["occupancy"])
+            values = np.where(np.isnan(samples["flow"]), others, samples["flow"])
+            self.has_traffic |= bool((values > 0).any())
+
+    def get_valid_time(self) -> float:
+        """Return when the first can be stored, or inf if they only fill the rest of a table."""
+        is_padding = self.first_time < self.last_time and not self.has_traffic
+        return np.inf if is_padding else self.first_time
+
+
+@dataclass
 class Findings:
     """What was left out of one input, and why."""
 
@@ -80,7 +102,7 @@ class Findings:
     unknown_detectors: dict[str, None] = field(default_factory=dict)
     number_errors: dict[tuple[int, Quantity], str] = field(default_factory=dict)  # by row
     subdivision_column: str | None = None  # such as lane, if a detector has several values in it
-    first_future_time: float = np.inf  # of the rows that were rejected as `future`
+    future_rows: FutureRows = field(default_factory=FutureRows)
     # The XML of the DATEX II records that do not fit the site table, if the input is pulled
     unmatched_records: list[bytes] = field(default_factory=list)
 

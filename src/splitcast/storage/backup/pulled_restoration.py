@@ -6,6 +6,7 @@ from collections.abc import Iterator, Mapping
 from msgspec import msgpack
 
 from splitcast.schema.readings import ReadingParts
+from splitcast.storage.readings.layers import rename_layers, select_valid_cells
 from splitcast.storage.readings.operations import RestorePulledValues, RestoreSourceRecord
 from splitcast.storage.readings.posts import split_contents
 from splitcast.storage.readings.pulled import select_newer_values
@@ -62,12 +63,20 @@ def _plan_segment(
 ) -> Iterator[RestorePulledValues]:
     with backup.open_records() as records:
         chunk = records.read_pulled_values(key)
+        readings = records.read_chunk(key.chunk_index)
+        if key.period_s:
+            layers = rename_layers(records.read_layers(key.chunk_index, readings), aliases)
+            stored = select_valid_cells(layers, key.period_s, store.interval_s)
+        else:
+            stored = decode_chunk(readings and rename_detectors(readings, aliases))
     assert chunk
     saved = decode_chunk(rename_detectors(chunk, aliases))
     for content in split_contents([ReadingParts(key.period_s, saved)], store.interval_s):
         with store.open_records() as records:
             cells = saved.align_cells(content.block)
-            chunks = select_newer_values(records, key.source, key.period_s, cells, aliases)
+            chunks = list(
+                select_newer_values(records, key.source, key.period_s, cells, stored, aliases)
+            )
         for chunk in chunks:
             yield RestorePulledValues(
                 time=time.time(),

@@ -114,10 +114,26 @@ def record_pulled_values(records: Records, operation: StorePulledReadings) -> St
 
 
 def select_newer_values(
-    records: Records, source: str, period_s: int, saved: StampedBlock, aliases: Mapping[str, str]
-) -> list[Chunk]:
-    """Return the cells of `saved`, from a backup, that are newer than the recorded ones."""
-    return [item.cells for item in _find_newer_cells(records, source, period_s, saved, aliases)]
+    records: Records,
+    source: str,
+    period_s: int,
+    saved: StampedBlock,
+    stored: StampedBlock,
+    aliases: Mapping[str, str],
+) -> Iterator[Chunk]:
+    """Yield the cells of `saved`, from a backup, that are newer than the recorded ones.
+
+    `stored` are that backup's readings. A revision that it has stored unchanged is omitted: a
+    restore replaces no reading, so the source must be able to send that revision again.
+    """
+    for item in _find_newer_cells(records, source, period_s, saved, aliases):
+        new, masks = decode_chunk(item.cells), {}
+        old, readings = decode_chunk(item.recorded).align_cells(new), stored.align_cells(new)
+        for quantity, values in new.values.items():
+            is_revision = np.abs(values - old.get_values(quantity)) > 0
+            masks[quantity] = ~is_revision | (values != readings.get_values(quantity))
+        if chunk := encode_chunk(new.select_cells(masks).remove_empty_columns()):
+            yield chunk
 
 
 def restore_pulled_values(records: Records, operation: RestorePulledValues) -> None:

@@ -18,6 +18,7 @@ from splitcast.storage.readings.operations import (
 from splitcast.storage.readings.records import Records, SourceRecord
 from splitcast.storage.readings.stamps import find_newest_stamp
 
+MAX_OUTAGE_S = 7 * 86_400  # that a store of format 4 is assumed to have at its expiry_end
 STATE_NAME = ""  # of the SourceRecord that holds the SourceState
 
 
@@ -52,9 +53,9 @@ def read_source_state(records: Records, source: str) -> SourceState:
 
 def read_saved_source(records: Records, source: str) -> SavedSource:
     state = read_source_state(records, source)
-    # After a salvage, the newest values may be lost.
+    # After a salvage, the newest values may be lost. Only a source with {{since}} saves progress.
     if (timestamp := _derive_state(records, source).progress.timestamp) > 0:
-        timestamp = min(timestamp, state.progress.timestamp)
+        timestamp = min(timestamp, state.progress.timestamp or timestamp)
         state = replace(state, progress=replace(state.progress, timestamp=timestamp))
     saved = (records.read_source_record(*key) for key in records.list_source_keys(source))
     return SavedSource(state, {x.name: x.content for x in saved if x and x.name != STATE_NAME})
@@ -126,8 +127,12 @@ def _derive_state(records: Records, source: str) -> SourceState:
     chunks = [
         x for key in keys if key.chunk_index == index and (x := records.read_pulled_values(key))
     ]
+    # A source that has lost values to retention has others that are about to expire.
+    span_s, expiry_end = records.chunk_span_s, records.metadata.expiry_end
+    margin_s = min(MAX_OUTAGE_S, (index * span_s - expiry_end) // 2 + span_s)
+    has_expired = any(0 <= key.start - expiry_end < margin_s for key in keys)
     return SourceState(
         source_time=max(map(find_newest_stamp, chunks), default=0),
         progress=SourceProgress(max((chunk.get_last_timestamp() for chunk in chunks), default=0)),
-        expired_end=min(records.metadata.expiry_end, index * records.chunk_span_s),
+        expired_end=expiry_end if has_expired else 0,
     )
