@@ -36,8 +36,8 @@ def test_reserve_lets_a_full_disk_take_only_a_first_step(tmp_path, monkeypatch, 
     if event == "election":
         log.vote = VoteRecord(2, "r2")
     else:
-        for number in (3, 4) if event == "new worker" else (3,):
-            append_step(log, number)
+        log.engine_start_index = log.last_index if event == "new worker" else 0
+        append_step(log, 3)
     if event == "next step":
         with pytest.raises(TypeError):
             write_log()

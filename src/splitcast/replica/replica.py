@@ -294,8 +294,9 @@ class Replica(ForecastSource):
         return decode_detector_table(content.detectors).ids
 
     def find_last_step(self) -> Step | None:
-        """The next `commit_step` is coded as a difference from the result's checkpoint."""
-        step = self._service.node.log.find_last_step()
+        """An engine starts from it, so the next `commit_step` is coded as a difference from it."""
+        log = self._service.node.log
+        step, log.engine_start_index = log.find_last_step(), log.last_index
         self._checkpoint_coder = PartsCoder(step.checkpoint if step else ())
         return step
 
@@ -304,9 +305,10 @@ class Replica(ForecastSource):
 
         The forecast and the checkpoint of `step` are coded as differences from the last call's.
         """
+        changed_bytes = sum(map(len, (*cast(Parts, step.forecast), *step.checkpoint)))
         forecast = self._saved_forecast_coder.decode_parts(cast(Parts, step.forecast))
         step = Step(step.number, forecast, self._checkpoint_coder.decode_parts(step.checkpoint))
-        index = await self._service.propose_step(epoch, step, command)
+        index = await self._service.propose_step(epoch, step, command, changed_bytes)
         return None if index is None else await self.wait_for_step(epoch, index)
 
     async def wait_for_step(self, epoch: int, index: int) -> StepState | None:

@@ -219,11 +219,13 @@ class ReplicaService:
         if future := self._outcomes.pop(request_id, None):
             future.cancel()
 
-    async def propose_step(self, epoch: int, step: Step, command: bytes) -> int | None:
+    async def propose_step(
+        self, epoch: int, step: Step, command: bytes, changed_bytes: int = 0
+    ) -> int | None:
         """Return the entry's index, or None unless this replica is the trainer of `epoch`."""
         self.run_core()  # which hands over if the step has used a wrong wall clock
         await self.wait_until(lambda: not self.node.is_handing_over, COMMAND_TIMEOUT_S)
-        index = self.node.propose_step(epoch, step, command, read_monotonic())
+        index = self.node.propose_step(epoch, step, command, read_monotonic(), changed_bytes)
         self.run_core()
         return index
 

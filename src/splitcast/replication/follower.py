@@ -58,6 +58,7 @@ class Follower:
         self.read_index = max(self.read_index, message.read_index)
         self.legacy_index, self.leader_fault = message.legacy_index, message.fault
         self.leader_applied_range = message.applied_range
+        log.engine_start_index = message.engine_start_index
         if message.incarnation != self._incarnation:
             return
         self.proposal_number = max(self.proposal_number, message.proposal_number)

@@ -439,6 +439,7 @@ class Leader:
             admissions=self._log.admissions,
             step_age_s=now - self.step_time,
             fault=self.fault,
+            engine_start_index=self._log.engine_start_index,
             applied_range=self._log.get_applied_range(),
             majority_wall_time=None if wall_offset is None else now + wall_offset,
         )

@@ -102,8 +102,7 @@ class Log:
         self._is_changed = False
         self._write: Write | None = None
         self._committed_step_index = self._committed_step_epoch = 0
-        self._last_step_index = 0
-        self._pending_step_count = 0  # that were appended since all steps were last committed
+        self.engine_start_index = 0  # the leader's last index when its worker began to train
 
     @property
     def last_index(self) -> int:
@@ -207,11 +206,9 @@ class Log:
         return self.get_entry(position[1]).step if has_entry else None
 
     def awaits_first_step(self) -> bool:
-        """Return whether a new trainer or worker has yet to commit a step, and so cannot publish.
-
-        A worker waits for the commit of each step, so only its successor adds a second one.
-        """
-        return self._committed_step_epoch < self.vote.epoch or self._pending_step_count > 1
+        """Return whether a new trainer or worker has yet to commit a step, which it can publish."""
+        is_new_epoch = self._committed_step_epoch < self.vote.epoch
+        return is_new_epoch or self._committed_step_index <= self.engine_start_index
 
     def build_base(self, index: int) -> Base:
         position = self.get_position(index)
@@ -230,8 +227,6 @@ class Log:
             return
         self._truncate_entries(index)
         self._entries.append(entry)
-        if entry.step:
-            self._last_step_index, self._pending_step_count = index, self._pending_step_count + 1
         self.uncommitted_byte_count += entry.count_retained_bytes()
         self.byte_count += entry.count_retained_bytes()
         if entry.group:
@@ -265,8 +260,6 @@ class Log:
                 if offset >= 0:
                     self._entries[offset] = replace(self._entries[offset], step=None)
                 self._committed_step_index, self._committed_step_epoch = index, entry.epoch
-                if index >= self._last_step_index:
-                    self._pending_step_count = 0
 
     def drop_entries(self, last_index: int) -> None:
         """The site's stores must durably hold the effect of all entries up to `last_index`."""

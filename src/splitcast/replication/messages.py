@@ -118,6 +118,7 @@ class Append(_Message, frozen=True, tag="Append"):
     fault: Fault | None = None  # the leader's
     majority_wall_time: float | None = None  # at `sent_at`, if a majority of the voters agrees
     applied_range: tuple[int, int] = (0, 0)  # see `Log.get_applied_range`
+    engine_start_index: int = 0  # see `Log`
     base_step: Position | None = None  # in both logs; the connection codes the steps from this one
 
 

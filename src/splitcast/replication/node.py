@@ -141,13 +141,18 @@ class Node:
             return self.leader.get_proposal_number(self.incarnation)
         return self.follower.proposal_number if self.follower else 0
 
-    def propose_step(self, epoch: int, step: Step, command: bytes, now: float) -> int | None:
-        """Return the entry's index, or None unless this replica is the leader of `epoch`."""
+    def propose_step(
+        self, epoch: int, step: Step, command: bytes, now: float, changed_bytes: int = 0
+    ) -> int | None:
+        """Return the entry's index, or None unless this replica is the leader of `epoch`.
+
+        `changed_bytes` is the size of the step as a difference from its predecessor.
+        """
         if not (leader := self.get_trainer(now)) or leader.epoch != epoch or self.is_handing_over:
             return None
         self._step_time = leader.step_time = now
         index = leader.append_entry(Entry(epoch, command, step=step))
-        byte_count = self.log.uncommitted_byte_count
+        byte_count = self.log.uncommitted_byte_count + changed_bytes
         if self.log.awaits_first_step():  # a follower that lacks its predecessor gets all of it
             byte_count += sum(map(len, step.checkpoint))
         leader.commit_delays.observe_step(index, byte_count, now)
