@@ -173,7 +173,9 @@ class SiteServer(ServerInterface):
             return b""
 
         # A replica first writes the committed documents to its files, as it does for a request.
-        await self.source.run_request(Request(), reload_configuration)
+        request = Request()
+        request.path = b""  # no client has sent it
+        await self.source.run_request(request, reload_configuration)
         await self.wait_for_deferred_reads()
         return self._configuration_number
 
