@@ -118,12 +118,15 @@ def create_region(directory, *arguments, site_count=3):
 
 
 def create_two_site_region(directory, *arguments, age_s=0):
-    """Create two neighbors with 3 hours of random readings: quicker than a synthetic region."""
+    """Create two neighbors with 3 hours of random readings: quicker than a synthetic region.
+
+    An embedding is empty without an earlier day, so 6 hours of a week ago have readings too.
+    """
     detector_ids = [f"{site_id}{index}" for site_id in "ab" for index in range(6)]
     rows = "".join(f"{detector_id},{detector_id[0]}\n" for detector_id in detector_ids)
     (directory / "detectors.csv").write_text(f"detector_id,site_id\n{rows}")
     (directory / "links.csv").write_text("from_detector,to_detector\na5,b0\n")
-    timestamps = 60 * (int(time.time() - age_s) // 60 + np.arange(-180, 0))
+    timestamps = 60 * (int(time.time() - age_s) // 60 + np.r_[-180 - 10_080 : 180 - 10_080, -180:0])
     flow = np.random.default_rng(0).poisson(20, (len(timestamps), len(detector_ids)))
     readings_path = directory / "readings.npz"
     np.savez(readings_path, timestamps=timestamps, detector_ids=detector_ids, flow=flow)

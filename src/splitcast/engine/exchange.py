@@ -140,6 +140,7 @@ class NeighborExchange:
             edge = edges.get(neighbor_id) or OutboundEdge(neighbor_id, first_offset + index)
             self.neighbors[neighbor_id], outbox.edges[neighbor_id] = neighbor, edge
             neighbor.set_expected_digests(received)
+            neighbor.set_expected_weights(weights_id)
             if has_new_digest:  # the batches have other samples
                 neighbor.discard_messages()
             if has_new_digest or sent != edge.terms.slot_digests:

@@ -34,6 +34,7 @@ class Neighbor:
         self.release: str | None = None
         self.terms: EdgeTerms | None = None  # of its newest accepted frame
         self.expected_digests: tuple[int, ...] = ()  # of its slots, by this site's manifest
+        self.expected_weights_id = 0  # of this site's pretrained weights
         self.mismatched_slot_count = 0
         self.has_other_layout = False  # no slot has the same detectors in both manifests
         self.slot_mask = b""  # empty if all slots match
@@ -66,8 +67,20 @@ class Neighbor:
         self.wall_clock_skew_s = frame.wall - arrival.wall
         return self.clock_monitor
 
+    @property
+    def has_other_weights(self) -> bool:
+        """Whether its embeddings and gradients mean something else to this site's model."""
+        return self.terms is not None and self.terms.weights_id != self.expected_weights_id
+
+    def set_expected_weights(self, weights_id: int) -> None:
+        self.expected_weights_id = weights_id
+        if self.has_other_weights:
+            self.discard_messages()
+
     def set_terms(self, terms: EdgeTerms) -> None:
         previous, self.terms = self.terms, terms
+        if self.has_other_weights:
+            self.discard_messages()
         if previous is None or previous.slot_digests != terms.slot_digests:
             self.training_messages.clear()  # their gradients are no longer awaited
             self.shared_messages.clear()

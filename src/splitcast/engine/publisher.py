@@ -24,7 +24,7 @@ from splitcast.history.site_history import SiteHistory
 from splitcast.model.forecaster import Forecaster, LiveEncoding, Prediction
 from splitcast.protocol.clock import ROUNDING_S, RegionClock, compute_phase
 from splitcast.protocol.messages import LIVE_ROW_COUNT, MAX_STALENESS, Frame, Message
-from splitcast.protocol.quantization import dequantize_payloads
+from splitcast.protocol.quantization import dequantize_payloads, has_slots
 from splitcast.region.manifest import Manifest
 from splitcast.schema.forecast import Forecast
 from splitcast.schema.forecast_schema import Mode
@@ -350,6 +350,11 @@ class ForecastPublisher:
         origin = encoding.origin
 
         messages, region_time = snapshot.live_messages, self._clock.get_time(now.monotonic)
+        # An embedding without a slot of the site's own quantities is no input. Before its first
+        # reading the site has no forecast values, and the tags only show which edges work.
+        if encoding.latest_reading is not None:
+            row_count = encoding.embeddings.shape[1]
+            messages = [x if x and has_slots(x.payload, row_count) else None for x in messages]
         expiry_times = self.list_expiry_times(messages, snapshot.step, origin)
         if self.is_strict and min(expiry_times, default=math.inf) <= region_time:
             region_time = math.inf  # so that all inputs are omitted

@@ -61,6 +61,7 @@ class FrameReceiver:
             neighbor.set_terms(frame.terms)
         neighbor.has_wall_clock_skew = abs(neighbor.wall_clock_skew_s) > self._max_skew_s
         is_compatible = not (neighbor.has_other_layout or neighbor.has_wall_clock_skew)
+        is_compatible &= not neighbor.has_other_weights
         clock_step = self._clock.get_step(arrival.monotonic)
         newest_step = clock_step + (1 if neighbor.is_clock_ignored else MAX_STALENESS)
         sender_step, saved_step = frame.region_time / self._clock.step_period_s, 0

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from splitcast import __version__
 from splitcast.engine.engine import Engine
 from splitcast.engine.neighbor import Neighbor
+from splitcast.protocol.quantization import has_slots
 from splitcast.protocol.rates import MIN_COMPLETE_RATES, compute_required_budget
 from splitcast.schema.instant import Instant
 from splitcast.schema.problems import Problem
@@ -32,6 +33,7 @@ def build_status(engine: Engine, now: Instant) -> SiteStatus:
             removal_revision=terms.removal_revision if terms else 0,
             release=neighbor.release,
             weights_id=f"{terms.weights_id:016x}" if terms else None,
+            is_empty=bool(message and not has_slots(message.payload)),
             mismatched_slots=neighbor.mismatched_slot_count,
             frame_interval=edges[neighbor_id].rates.frame_interval,
             batch_interval=edges[neighbor_id].rates.batch_interval,

@@ -22,6 +22,7 @@ from splitcast.model.window import (
     LABEL_COLUMNS,
     NEAR_COUNT,
     PAST_COUNT,
+    WEEK_LAG,
     Levels,
     Window,
 )
@@ -65,6 +66,7 @@ FEATURE_LIMIT = 8.0
 CORRUPT_DAY_RATIO = 4.0  # to the median day; a day above it is ignored
 FULL_COVERAGE = 8.0  # which the days of a training row reach, like those of a forecast
 MIN_SHARED_COVERAGE = 0.5  # one earlier day of the same type
+MIN_SHARED_DAY_COUNT = 0.95  # of any type, in a window that is too short to have each weekday
 TINY = np.float32(1e-20)
 
 
@@ -138,7 +140,10 @@ class Inputs:
 def build_inputs(window: Window, levels: Levels, block_count: int) -> Inputs:
     """The compiled function gets one row at a time, so that its temporaries stay in the cache."""
     grid, angles = window.grid, window.day_fractions[:, None] * _HARMONICS
-    function = compile_function(_trace_inputs, window.quantity, grid.rows_per_bin, grid.bin_s)
+    has_short_window = grid.window_days <= WEEK_LAG
+    function = compile_function(
+        _trace_inputs, window.quantity, grid.rows_per_bin, grid.bin_s, has_short_window
+    )
     waves = np.concatenate([np.sin(angles), np.cos(angles)], 1)
     lags, weekdays = window.lags.astype(np.float32), window.weekdays.astype(np.float32)
     covariates = {str(x): y for x, y in enumerate(window.covariates) if y is not None}
@@ -173,6 +178,7 @@ def _trace_inputs(
     quantity: Quantity,
     rows_per_bin: int,
     bin_s: int,
+    has_short_window: bool,
     means: Floats,
     highs: Floats,
     lags: Floats,
@@ -199,6 +205,10 @@ def _trace_inputs(
     weighting = priors[:, None, None]
     totals, coverage = (weighting @ days)[:, :, 0], (weighting @ days_valid)[:, :, 0]
     span_coverage = _SPAN_POOLING @ coverage
+    has_profile = span_coverage[:, :3:2].min(axis=1) >= MIN_SHARED_COVERAGE
+    if has_short_window:
+        day_counts = _SPAN_POOLING @ days_valid.sum(axis=2)
+        has_profile |= day_counts[:, :3:2].min(axis=1) >= MIN_SHARED_DAY_COUNT
     usual = ((_SPAN_POOLING @ totals).sum(1) + 1e-4 * means) / (span_coverage.sum(1) + 1e-4)
     recent = (_TODAY_POOLING[:1] @ today + 1e-4 * usual[:, None]) / (valid_shares[:, :1] + 1e-4)
     profile = (totals + 1e-4 * recent) / (coverage + 1e-4)
@@ -280,7 +290,6 @@ def _trace_inputs(
     bases[:, 5] = (shapes[:, 3:6] - future) / unit
     expected = changes.take(_EXPECTED_SHAPES, 1)
     has_label = labels >= 0
-    has_profile = span_coverage[:, :3:2].min(axis=1) >= MIN_SHARED_COVERAGE
     has_profile &= highest > 1.001 * lowest
     inputs = Inputs(
         features=compress_values(features),

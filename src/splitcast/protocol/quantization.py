@@ -10,6 +10,7 @@ from splitcast.protocol.messages import (
     EMBEDDING_SIZE,
     GRADIENT_ROW_SIZE,
     GRADIENT_SLOT_SIZE,
+    LIVE_ROW_COUNT,
     ROW_SIZE,
     SLOT_COUNT,
     SLOT_SIZE,
@@ -24,6 +25,7 @@ _HIGH_BYTE_SLICES = [  # by kind
     slice(size - 1, None, size)
     for size in (GRADIENT_ROW_SIZE if x is MessageKind.GRADIENT else ROW_SIZE for x in MessageKind)
 ]
+_EMPTY_SLOTS = bytes(SLOT_COUNT * SLOT_SIZE)
 MIN_MAGNITUDE = np.float32(1e-20)
 # The bytes of a row that a gradient carries: the learned channels of each slot, and the scale.
 GRADIENT_COLUMNS = np.array(
@@ -98,6 +100,12 @@ def dequantize_message(message: Message) -> NDArray[np.float32]:
 def has_valid_scales(payload: bytes, kind: MessageKind = MessageKind.LIVE_EMBEDDING) -> bool:
     """Test the high byte of each row's scale, which bounds every value of the payload."""
     return _VALID_HIGH_BYTES.issuperset(payload[_HIGH_BYTE_SLICES[kind]])
+
+
+def has_slots(payload: bytes, row_count: int = LIVE_ROW_COUNT) -> bool:
+    """Return whether any slot of the first `row_count` rows of an embedding is not zero."""
+    starts = range(0, min(row_count * ROW_SIZE, len(payload)), ROW_SIZE)
+    return not all([payload.startswith(_EMPTY_SLOTS, start) for start in starts])
 
 
 def create_slot_mask(is_kept: list[bool]) -> bytes:

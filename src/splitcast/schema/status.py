@@ -55,6 +55,9 @@ class NeighborStatus(Struct, kw_only=True):
     ] = 0
     release: Annotated[str | None, Meta(description="Its release of splitcast")] = None
     weights_id: Annotated[str | None, Meta(description="Identifies its pretrained weights")] = None
+    is_empty: Annotated[
+        bool, Meta(description="Its newest embedding has no slot, so forecasts do not use it")
+    ] = False
     mismatched_slots: Annotated[
         int,
         Meta(description="Its slots whose detectors differ between the two manifests"),

@@ -48,6 +48,7 @@ class TimeGrid:
 
     def __init__(self, parameters: RegionParameters) -> None:
         self.interval_s = parameters.interval_s
+        self.window_days = parameters.history_days
         self.rows_per_bin = max(1, LABEL_S // self.interval_s)
         self.bin_s = self.rows_per_bin * self.interval_s
         last_rows = np.array(compute_label_spans(self.interval_s))[:, 1] // self.interval_s - 1

@@ -75,6 +75,12 @@ CAUSES = {
         "is not used until its embeddings arrive steadily",
         "give this site more CPU time, or ask its operator: it or its link is slow",
     ),
+    "empty": NeighborCause(
+        "info",
+        "is not used, because its embedding is empty",
+        "ask its operator: it needs 3 working detectors with a day of readings, "
+        "and may be withholding its embeddings after a restore",
+    ),
     "stale": NeighborCause(
         "info",
         "sends no fresh embedding",
@@ -86,8 +92,11 @@ CAUSES = {
 
 def list_neighbor_problems(status: SiteStatus) -> Iterator[Problem]:
     for neighbor_id, neighbor in status.neighbors.items():
-        cause = neighbor.state if neighbor.connection == "connected" else neighbor.connection
-        if cause in CAUSES:
+        cause: str = neighbor.state if neighbor.connection == "connected" else neighbor.connection
+        has_other_weights = neighbor.weights_id not in (None, status.weights_id)
+        if cause == "fresh" and neighbor.is_empty:
+            cause = "empty"
+        if cause in CAUSES and not (cause == "stale" and has_other_weights):
             severity, condition, remedy = CAUSES[cause]
             message = (
                 f"neighbor {neighbor_id} {condition.format(skew_s=neighbor.wall_clock_skew_s)}"
@@ -100,10 +109,10 @@ def list_neighbor_problems(status: SiteStatus) -> Iterator[Problem]:
             )
             remedy = "upgrade the older site; the edge works meanwhile"
             yield Problem("neighbor_release_mismatch", "warning", message, remedy, neighbor_id)
-        if neighbor.weights_id not in (None, status.weights_id):
+        if has_other_weights:
             message = (
                 f"neighbor {neighbor_id} has the pretrained weights {neighbor.weights_id}, and "
-                f"this site {status.weights_id}, so each may misread the other's embeddings"
+                f"this site {status.weights_id}, so it is not used"
             )
             remedy = "both sites must run the same release, with the same `[model] weights`"
             yield Problem("neighbor_weights_mismatch", "warning", message, remedy, neighbor_id)
