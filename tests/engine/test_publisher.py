@@ -4,13 +4,18 @@ from unittest.mock import create_autospec
 import numpy as np
 import pytest
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from splitcast.engine.checkpoint import Checkpoint, Provenance, SavedState
 from splitcast.engine.report import build_status
+from splitcast.protocol.codec import LIVE
+from splitcast.protocol.messages import SLOT_COUNT
+from splitcast.protocol.quantization import create_slot_mask, mask_slots
 from splitcast.schema.region_parameters import RegionParameters
 from splitcast.storage.steps.checkpoints import CheckpointStore
 from splitcast.worker.monitors.neighbor_problems import list_neighbor_problems
 from tests.support.engine import FIRST, SECOND, START_WALL, EngineDriver
+from tests.support.frames import create_message
 
 
 def count_predictions(driver, monkeypatch):
@@ -336,3 +341,25 @@ def test_new_origin_waits_briefly_for_its_readings(driver, has_reading):
 def test_status_has_no_exact_loss(driver):
     driver.engine.loss = 1.67425
     assert build_status(driver.engine, driver.now).loss == 1.7
+
+
+@pytest.mark.parametrize(("strict", "expected_mode"), [(False, "partial"), (True, "local_only")])
+def test_empty_embedding_is_no_input(strict, expected_mode):
+    driver = EngineDriver(strict_fallback=strict).start_serving()
+    message = create_message(LIVE, driver.step, START_WALL)
+    payload = mask_slots(message.payload, create_slot_mask([False] * SLOT_COUNT))
+    driver.deliver_frame(FIRST, replace(message, payload=payload))
+    driver.deliver_live_embedding(SECOND, driver.step)
+    driver.run_steps()
+    forecast, status = driver.get_forecast(), build_status(driver.engine, driver.now)
+    assert (forecast.mode, FIRST in forecast.missing_neighbors) == (expected_mode, True)
+    assert [item.code for item in list_neighbor_problems(status)] == ["neighbor_empty"]
+
+
+def test_embedding_of_other_pretrained_weights_is_no_input(driver):
+    for weights_id, expected_mode in ((1, "partial"), (driver.engine.weights_id, "joint")) * 2:
+        terms = replace(driver.get_terms(FIRST), weights_id=weights_id)
+        driver.deliver_live_embedding(FIRST, driver.step, terms=terms)
+        driver.deliver_live_embedding(SECOND, driver.step)
+        driver.run_steps()
+        assert driver.get_forecast().mode == expected_mode
