@@ -67,7 +67,7 @@ def test_qualifying_the_ids_keeps_readings_annotations_archive_and_links(tmp_pat
         cluster.post_readings("a", [{"timestamp": timestamp, "detector_id": "a1", "flow": 77}])
         corrected = run_command("site", "export", site.directory, "--detectors", "a/a1").stdout
         flows = [float(row["flow"]) for row in csv.DictReader(corrected.splitlines())]
-        assert (len(flows), flows[-1]) == (180, 77)
+        assert (len(flows), flows[-1]) == (540, 77)
         run_command("site", "delete", site.directory, "--detectors", "a/a1,a2", "--yes")
         assert set(list_exported_ids(site.directory)) == {"a/a0", "a/a3", "a/a4", "a/a5"}
     assert [link.from_detector for link in read_manifest(manifest_path).links] == ["a/a5"]

@@ -60,7 +60,7 @@ def test_region_create_feed_and_post_take_ignore_notes(tmp_path, readings_path):
     region = create_region(tmp_path / "region", *inputs, "--ignore-notes")
     with run_cluster(region) as cluster:
         site = cluster.sites["a"]
-        cluster.wait_until_joint()
+        cluster.wait_until_connected()
         feed = ["feed", region, "--readings", readings_path, "--speed", 1e6]
         assert NOTE in run_command(*feed, check=False).stderr
         run_command(*feed, "--ignore-notes", "--end", "2024-01-01T00:30:00")

@@ -15,6 +15,7 @@ from tests.support.cluster import (
     send_request,
     start_command,
     wait_until,
+    wait_until_connected,
     wait_until_mode,
 )
 
@@ -57,9 +58,12 @@ class Operator:
 
     def wait_for_neighbors(self, *neighbors):
         expected_ids = {neighbor.site_id for neighbor in neighbors}
-        wait_until(
-            lambda: wait_until_mode(self.api, "joint")["neighbor_steps"].keys() == expected_ids
-        )
+
+        def list_neighbor_ids():
+            forecast = wait_until_connected(self.api)
+            return {*forecast["neighbor_steps"], *forecast["missing_neighbors"]}
+
+        wait_until(lambda: list_neighbor_ids() == expected_ids)
 
 
 def add_operators(manifest_path, operators, links):
@@ -83,7 +87,7 @@ def test_operators_form_extend_and_restore_a_region(tmp_path):
     with ExitStack() as stack:
         for operator in founders:
             operator.join_region(manifest_path, *neighbors[operator])
-            history = operator.format_readings(now - 2 * 86_400, now - 600)
+            history = operator.format_readings(now - 8 * 86_400, now - 600)
             (operator.home / "history.csv").write_text(history)
             operator.run("import", "history.csv")
             operator.start_site(stack)
@@ -115,7 +119,7 @@ def test_operators_form_extend_and_restore_a_region(tmp_path):
 
         # One operator loses its disk.
         readings = toll.run("export").stdout.splitlines()
-        assert len(readings) == 1 + 2 * 1440 * 6
+        assert len(readings) == 1 + 8 * 1440 * 6
         update_count = get_json(toll.api, "/v1/status")["update_count"]
         toll.run("backup", "toll.backup")
         served_step = get_json(toll.api, "/v1/forecast")["step"]

@@ -20,6 +20,7 @@ from tests.support.cluster import (
     run_command,
     send_request,
     wait_until,
+    wait_until_connected,
     wait_until_mode,
 )
 
@@ -34,7 +35,7 @@ def cluster(tmp_path_factory):
 @pytest.fixture
 def sites(cluster):
     """The two sites. After each test both must train jointly again, with the same model."""
-    cluster.wait_until_joint()
+    cluster.wait_until_connected()
     statuses = {site_id: cluster.get_status(site_id) for site_id in cluster.site_ids}
     yield list(cluster.sites.values())
     for site_id, previous in statuses.items():
@@ -150,7 +151,7 @@ def test_own_detectors_change_without_a_manifest_and_without_interrupting_the_ed
     wait_until(lambda: None not in cluster.get_forecast(site.site_id)["forecasts"]["local"])
     for member in sites:
         wait_for_increase(cluster, member.site_id, "gradients_applied", 2)
-        assert wait_until_mode(member, "joint")
+        assert wait_until_connected(member)
     assert diagnose_neighbor(neighbor) == diagnose_neighbor(site) == "fresh"
     run_site_command("join", site, cluster.directory / "region.toml")  # which lacks the change
     assert (
@@ -166,14 +167,14 @@ def test_doctor_names_a_manifest_mismatch(cluster, sites):
         manifest_path, replace(manifest, parameters=replace(manifest.parameters, history_days=4))
     )
     run_site_command("join", sites[0], manifest_path)
+    wait_until(lambda: [diagnose_neighbor(site) for site in sites] == ["manifest_mismatch"] * 2)
     wait_until_mode(sites[1], "local_only")
-    assert [diagnose_neighbor(site) for site in sites] == ["manifest_mismatch"] * 2
     run_site_command("join", sites[1], manifest_path)
 
 
 def test_doctor_names_a_clock_skew(cluster):
     site, neighbor = cluster.sites.values()
-    cluster.wait_until_joint()
+    cluster.wait_until_connected()
     status = msgspec.convert(cluster.get_status(site.site_id), SiteStatus)
     status.neighbors[neighbor.site_id].state = "wall_clock_skew"
     configuration = load_site_configuration(Path(site.directory))
@@ -183,7 +184,7 @@ def test_doctor_names_a_clock_skew(cluster):
 
 
 def test_alert_rules_use_exported_metrics(cluster):
-    cluster.wait_until_joint()
+    cluster.wait_until_connected()
     metrics = send_request(cluster.sites["a"], "/metrics").body.decode()
     rules = (Path(__file__).parents[2] / "deploy" / "alerts.yml").read_text()
     assert set(re.findall(r"splitcast_\w+", rules)) <= set(re.findall(r"# TYPE (\w+)", metrics))

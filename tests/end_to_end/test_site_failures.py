@@ -69,7 +69,9 @@ def test_replaced_disk_does_not_move_the_step_backward(tmp_path, disk):
     with run_cluster(region) as cluster:
         assert wait_until(lambda: cluster.get_forecast(site_id))["step"] > before["step"]
         assert cluster.get_status(site_id)["model_id"] != before["model_id"]
-        cluster.wait_until_joint()
+        cluster.wait_until_connected()
+        if disk == "old":  # an empty one has no readings, and so an empty embedding
+            cluster.wait_until_joint()
 
 
 def test_region_without_any_state_waits_until_one_site_is_forced(tmp_path):

@@ -41,9 +41,9 @@ def train_region(means, **settings):
     return region
 
 
-def find_full_batch(region):
-    """Return a step whose rows all have a profile and a live feed at site b."""
-    batches = (region.encode_batch("b", step).embeddings for step in range(100))
+def find_full_batch(region, site_id="b"):
+    """Return a step whose rows all have a profile and a live feed at the site."""
+    batches = (region.encode_batch(site_id, step).embeddings for step in range(100))
     return next(step for step, embeddings in enumerate(batches) if embeddings[..., 0].all())
 
 
@@ -114,9 +114,18 @@ def test_neighbor_counts_exactly_if_it_has_an_earlier_day_of_the_same_type(weekd
     assert (abs(joint - local).max() >= 0.01) == (day_count == 8 or weekday in (1, 2, 3, 4))
 
 
+@pytest.mark.parametrize("weekday", range(7))
+def test_neighbor_with_a_window_of_under_a_week_counts_on_every_day(weekday):
+    region, origin = LockstepRegion({"a": 6, "b": 6}, history_days=2), MONDAY_NOON + weekday * 86400
+    for site_id in "ab":
+        add_flows(region.clear_history(site_id), origin, generate_flows(6, 2))
+    joint, local = (region.predict_site("a", origin, is_joint) for is_joint in (True, False))
+    assert abs(joint - local).max() >= 0.01
+
+
 def test_low_count_groups_all_carry_the_same_mean():
     region = train_region([3] * 12)
-    embeddings = region.encode_batch("a", find_full_batch(region)).embeddings
+    embeddings = region.encode_batch("a", find_full_batch(region, "a")).embeddings
     first, second, third, *_ = arrange_slots(embeddings, np.True_, 0).swapaxes(0, 1)
     assert first.all()
     assert_allclose([second, third], [first, first], atol=1e-6)

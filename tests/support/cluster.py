@@ -117,16 +117,19 @@ def create_region(directory, *arguments, site_count=3):
     return directory
 
 
-def create_two_site_region(directory, *arguments, age_s=0):
+def create_two_site_region(directory, *arguments, age_s=0, has_last_week=True):
     """Create two neighbors with 3 hours of random readings: quicker than a synthetic region.
 
-    An embedding is empty without an earlier day, so 6 hours of a week ago have readings too.
+    An embedding is empty without an earlier day, so `has_last_week` adds 6 hours of a week ago.
     """
     detector_ids = [f"{site_id}{index}" for site_id in "ab" for index in range(6)]
     rows = "".join(f"{detector_id},{detector_id[0]}\n" for detector_id in detector_ids)
     (directory / "detectors.csv").write_text(f"detector_id,site_id\n{rows}")
     (directory / "links.csv").write_text("from_detector,to_detector\na5,b0\n")
-    timestamps = 60 * (int(time.time() - age_s) // 60 + np.r_[-180 - 10_080 : 180 - 10_080, -180:0])
+    timestamps = 60 * (int(time.time() - age_s) // 60 + np.arange(-180, 0))
+    if has_last_week:
+        last_week = 60 * (int(time.time() - 7 * 86_400) // 60 + np.arange(-180, 180))
+        timestamps = np.concatenate([last_week, timestamps])
     flow = np.random.default_rng(0).poisson(20, (len(timestamps), len(detector_ids)))
     readings_path = directory / "readings.npz"
     np.savez(readings_path, timestamps=timestamps, detector_ids=detector_ids, flow=flow)
@@ -188,6 +191,23 @@ def wait_until_mode(site: ClusterSite, mode):
     )
 
 
+def wait_until_connected(site: ClusterSite):
+    """Return the site's first forecast that uses every neighbor whose embedding is not empty.
+
+    All embeddings must be fresh. Without an empty one, that forecast is `joint`.
+    """
+
+    def get_connected_forecast():
+        status, forecast = get_json(site, "/v1/status"), get_json(site, "/v1/forecast")
+        if not (forecast and (neighbors := status.get("neighbors"))):
+            return None
+        empty_ids = {key for key, item in neighbors.items() if item["is_empty"]}
+        is_fresh = all(item["state"] == "fresh" for item in neighbors.values())
+        return is_fresh and {*forecast["missing_neighbors"]} <= empty_ids and forecast
+
+    return wait_until(get_connected_forecast, description=f"site {site.site_id} is not connected")
+
+
 @dataclass
 class Cluster:
     directory: Path
@@ -219,6 +239,10 @@ class Cluster:
 
     def read_log(self, site_id):
         return (self.directory / "logs" / f"{site_id}.log").read_text()
+
+    def wait_until_connected(self):
+        for site in self.sites.values():
+            wait_until_connected(site)
 
     def wait_until_joint(self):
         for site in self.sites.values():

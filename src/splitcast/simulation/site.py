@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from splitcast.engine.checkpoint import PendingStep, Provenance
 from splitcast.engine.engine import SLOW_COMMIT_FRACTION, Engine, EngineOptions
 from splitcast.history.history import History
+from splitcast.protocol.quantization import has_slots
 from splitcast.region.manifest import Manifest
 from splitcast.schema.forecast import Forecast
 from splitcast.schema.instant import Instant
@@ -107,7 +108,9 @@ class SimulatedSite:
             return None
         now = self._read_clocks()
         forecast = self.engine.serving_publisher.get_forecast(now.monotonic, now.wall)
-        if forecast is None or forecast.mode != "joint":
+        if forecast is None or not (
+            forecast.mode == "joint" or self._has_only_empty_inputs(forecast)
+        ):
             self.degraded_time = self.time
         if forecast:
             self.counts["forecasts"] += 1
@@ -116,6 +119,19 @@ class SimulatedSite:
         else:
             self.steps.require(self.save_time <= self.start_time, "P7", "stopped serving")
         return forecast
+
+    def _has_only_empty_inputs(self, forecast: Forecast) -> bool:
+        """Return whether all embeddings are fresh, and only empty ones explain the missing ones."""
+        assert self.engine is not None
+        publisher = self.engine.serving_publisher
+        assert publisher.snapshot is not None
+        messages = publisher.snapshot.live_messages
+        times = publisher.list_expiry_times(messages, forecast.step, forecast.origin)
+        if min(times, default=0) <= self.engine.clock.get_time(self._read_clocks().monotonic):
+            return False
+        empty_count = sum(not has_slots(item.payload, 1) for item in messages if item)
+        is_omitted = publisher.is_strict and empty_count > 0
+        return is_omitted or empty_count >= len(forecast.missing_neighbors)
 
     def get_model(self) -> ObservedModel:
         assert self.engine is not None and isinstance(self.engine.model, ObservedModel)

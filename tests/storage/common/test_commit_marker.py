@@ -27,7 +27,7 @@ def test_lost_commit_is_reported_until_the_marker_is_deleted(sample):
 
 def test_commands_report_a_lost_commit_and_keep_the_file(tmp_path):
     age_s = time.time() % 86400 + 12 * 3600  # the readings end at noon, and take one commit
-    site = create_two_site_region(tmp_path, age_s=age_s) / "sites/a"
+    site = create_two_site_region(tmp_path, age_s=age_s, has_last_week=False) / "sites/a"
     data_path = site / "state/readings/data.mdb"
     data = data_path.read_bytes()
     run_command("site", "import", site, tmp_path / "readings.npz")
