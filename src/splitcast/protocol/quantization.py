@@ -105,7 +105,7 @@ def has_valid_scales(payload: bytes, kind: MessageKind = MessageKind.LIVE_EMBEDD
 def has_slots(payload: bytes, row_count: int = LIVE_ROW_COUNT) -> bool:
     """Return whether any slot of the first `row_count` rows of an embedding is not zero."""
     starts = range(0, min(row_count * ROW_SIZE, len(payload)), ROW_SIZE)
-    return not all([payload.startswith(_EMPTY_SLOTS, start) for start in starts])
+    return not all(payload.startswith(_EMPTY_SLOTS, start) for start in starts)
 
 
 def create_slot_mask(is_kept: list[bool]) -> bytes:
