@@ -3,16 +3,13 @@ groups:
   - name: splitcast-forecasts
     rules:
       - alert: CongestionExpected
-        # Traffic that stands still has no speed, and so no probability. It has the flag `closed`,
-        # which a declared closure has too, together with `planned` and without `undeclared`.
+        # Traffic that stands still has no speed, and so no probability. It counts as closed. So does
+        # a declared closure, which has the flag `planned` without `undeclared`.
         expr: >-
           splitcast_congestion_probability{horizon_min="30"} >= 0.6
-          or label_replace(
-            max without (flag) (
-              splitcast_detector_flag{flag="closed"}
-              unless ignoring (flag) splitcast_detector_flag{flag="planned"}
-              or splitcast_detector_flag{flag="undeclared"}
-            ), "horizon_min", "30", "", "")
+          or splitcast_detector_closed{horizon_min="30"} unless ignoring (flag, horizon_min) (
+            splitcast_detector_flag{flag="planned"}
+            unless ignoring (flag) splitcast_detector_flag{flag="undeclared"})
         for: 2m
         labels: {severity: traffic}
         annotations:

@@ -88,3 +88,5 @@ def test_forecasts_follow_a_storm_and_flag_a_lone_drop_and_a_closure(tmp_path):
         assert response.status < 300, response.body
         forecast = wait_for_forecast(cluster, end, {"closed": ["a0"], "planned": ["a0"]})
         assert (forecast["forecasts"]["a0"], forecast["speed"]["a0"]) == ([0] * 3, [None] * 3)
+        gauges = send_request(site, "/metrics/forecasts").body
+        assert b'splitcast_detector_closed{detector="a0",horizon_min="30"} 1' in gauges

@@ -96,7 +96,7 @@ def test_streams_resume_from_a_hold_without_a_timer(monkeypatch):
     async def count_visits():
         loop = asyncio.get_running_loop()
         hold, stream = loop.create_future(), Mock()
-        hub = StreamHub(Mock(), lambda: None if hold.done() else hold)
+        hub = StreamHub(Mock(), lambda: None if hold.done() else hold, Mock())
         hub.add_stream(Mock(), stream)
         await asyncio.sleep(0)
         counts = [stream.write_due_event.call_count]
@@ -358,7 +358,10 @@ def test_slow_reload_refuses_requests_instead_of_accepting_the_previous_tokens(s
         watcher._handle_signal()
         return await watcher.wait_for_change(None)
 
+    assert read_event(stream := open_stream(api))[0] == "forecast"
     release_requests = api.run_coroutine(report_change())
+    assert read_event(stream)[0] == "unavailable"
+    assert client.send_request(encode_request("/readyz")).status == 503
     for each in (request, request, encode_post()):
         response = client.send_request(each)
         assert (response.status, b"tokens have not been read" in response.body) == (503, True)
@@ -369,6 +372,7 @@ def test_slow_reload_refuses_requests_instead_of_accepting_the_previous_tokens(s
         api.loop.call_soon_threadsafe(release_requests)
     wait_until(lambda: client.send_request(request).status == 401)
     assert client.send_request(encode_request()).status == 200
+    assert read_event(stream)[0] == "forecast"
     assert api.backend.store_call_count == 0
 
 

@@ -67,7 +67,7 @@ def publish_closure(api, flags, flows, target="flow"):
         forecast,
         target=target,
         values=values,
-        upper=values + 9 * ("planned" not in flags or "undeclared" in flags),
+        closed=np.where(np.isnan(speed), np.float32(1), np.float32(np.nan)),
         speed=speed,
         congestion=congestion,
         detector_flags={flag: ["a"] for flag in flags},

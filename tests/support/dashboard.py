@@ -79,5 +79,8 @@ def apply_annotations(backend, forecast):
     backend.history.set_annotations(read_annotations(backend.configuration.directory))
     model = Estimates(forecast.values, forecast.lower, forecast.upper, forecast.speed)
     adjusted = adjust_forecasts(backend.history.blocks[0], ORIGIN, model, is_shared=False)
-    changes = adjusted.estimates._asdict() | {"detector_flags": adjusted.detector_flags}
+    changes = adjusted.estimates._asdict() | {
+        "detector_flags": adjusted.detector_flags,
+        "closed": adjusted.closed,
+    }
     backend.forecast = replace(forecast, **changes)

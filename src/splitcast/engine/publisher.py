@@ -410,6 +410,7 @@ class ForecastPublisher:
             upper=prediction.upper,
             speed=prediction.speed,
             congestion=prediction.congestion,
+            closed=prediction.closed,
             block_rows=self._block_rows,
         )
 

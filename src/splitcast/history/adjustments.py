@@ -62,6 +62,7 @@ class Adjusted(NamedTuple):
     detector_flags: dict[str, list[str]]
     overridden: list[Quantity]  # of which the whole site's values are not the model's
     is_speed_followed: Booleans  # [D, 1] the speed is not the model's
+    closed: Floats | None  # [D, 3] 1 where a road is closed for any part of a label, and else NaN
 
 
 def adjust_forecasts(
@@ -118,7 +119,9 @@ def adjust_forecasts(
         lows, highs = _compute_bounds(outcomes[:, :, None], noise, target)
         lower = np.where(is_doubted, np.fmin(lower, lows[0], dtype=np.float32), lower)
         upper = np.where(is_doubted, np.fmax(upper, highs[1], dtype=np.float32), upper)
+    is_closed = np.zeros(values.shape, np.bool_)
     if (shares := health.open_shares) is not None:
+        is_closed |= shares < 1
         speed_factors = np.where(shares > 0, np.float32(1), np.float32(np.nan))
         shares = speed_factors if target == "speed" else shares
         values, upper = values * shares, upper * shares
@@ -136,9 +139,11 @@ def adjust_forecasts(
             is_standstill = history.read_means(end_times) >= STANDSTILL_OCCUPANCY * full_value
             is_standstill &= np.isnan(history.read_means(end_times, "speed"))
             speed = np.where(is_standstill.T, np.float32(np.nan), speed)
+            is_closed |= is_standstill.T
+    closed = np.where(is_closed, np.float32(1), np.float32(np.nan)) if is_closed.any() else None
     estimates = Estimates(values, lower, upper, values if target == "speed" else speed)
     overridden = [name for name, item in health.disruptions.items() if item.is_site_wide]
-    return Adjusted(estimates, flags, overridden, is_speed_followed)
+    return Adjusted(estimates, flags, overridden, is_speed_followed, closed)
 
 
 def _add_undecided_flags(

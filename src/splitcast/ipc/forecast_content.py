@@ -22,7 +22,7 @@ from splitcast.schema.forecast_schema import Mode
 from splitcast.schema.quantities import HORIZONS_MIN, Quantity
 
 DEFAULT_BLOCK_SIZE = 128  # for a forecast that names no blocks
-ARRAY_NAMES = ("values", "typical", "lower", "upper", "speed", "congestion")
+ARRAY_NAMES = ("values", "typical", "lower", "upper", "speed", "congestion", "closed")
 _SUMMARY_NAMES = (
     "site_id",
     "mode",

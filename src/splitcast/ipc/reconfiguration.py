@@ -4,9 +4,11 @@ import dataclasses
 import fcntl
 import logging
 import os
+import struct
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
+from threading import get_native_id
 
 from msgspec.structs import replace
 
@@ -29,6 +31,7 @@ CONFIGURATION_REJECTED = Problem(
 )
 
 ENTRY_EVENTS = fcntl.DN_CREATE | fcntl.DN_DELETE | fcntl.DN_RENAME
+F_SETOWN_EX, F_OWNER_TID = 15, 0  # of Linux; the module fcntl has them from Python 3.13 on
 
 logger = logging.getLogger(__name__)
 
@@ -38,6 +41,8 @@ def watch_directory(directory: Path, file_events: int = fcntl.DN_MODIFY) -> Iter
     """Have the kernel send SIGIO, which ends a process by default, when a watched file changes.
 
     Unlike inotify, which allows a user 128 instances, dnotify serves any number of sites.
+    The signal goes to the calling thread. After a pause, a signal for the process could go to
+    another thread, and the calling one would run on until that had been scheduled.
     """
     with ExitStack() as stack:
         # site.toml may be a symbolic link. The server also polls, for links that are made later.
@@ -47,6 +52,8 @@ def watch_directory(directory: Path, file_events: int = fcntl.DN_MODIFY) -> Iter
                 stack.callback(os.close, descriptor := os.open(path, os.O_RDONLY))
                 events = file_events | ENTRY_EVENTS | fcntl.DN_MULTISHOT
                 fcntl.fcntl(descriptor, fcntl.F_NOTIFY, events)
+                owner = struct.pack("ii", F_OWNER_TID, get_native_id())
+                fcntl.fcntl(descriptor, F_SETOWN_EX, owner)
         yield
 
 

@@ -26,6 +26,7 @@ class Prediction:
     detector_flags: dict[str, list[str]]
     congestion: Floats | None = None  # its probability; known where the speed is
     members: dict[int, dict[Quantity, MemberForecasts]] = field(default_factory=dict)  # by block id
+    closed: Floats | None = None  # as in `Forecast`
 
 
 def predict_block(
@@ -49,7 +50,7 @@ def predict_block(
     if has_neighbors and history.get_health(live.origin).outage_mask is not None:
         forecast = parts[target].get_forecast(live, np.zeros_like(slots[target]))
         local = Estimates(forecast.values, forecast.lower, forecast.upper, None)
-    estimates, detector_flags, overridden, is_speed_followed = adjust_forecasts(
+    estimates, detector_flags, overridden, is_speed_followed, closed = adjust_forecasts(
         history, live.origin, Estimates(values, lower, upper, speed), is_shared, local
     )
     if estimates.speed is not None and congestion is not None:
@@ -60,4 +61,4 @@ def predict_block(
             congestion = np.where(is_speed_followed & (followed >= 0), followed, congestion)
         congestion = np.where(np.isnan(estimates.speed), np.float32("nan"), congestion)
     members = {x: y.members for x, y in forecasts.items() if x not in overridden}
-    return Prediction(*estimates, detector_flags, congestion, {block_id: members})
+    return Prediction(*estimates, detector_flags, congestion, {block_id: members}, closed)

@@ -255,6 +255,7 @@ class Forecaster:
             return join_blocks(self._network, [getattr(item, name, None) for item in blocks])
 
         has_speed = any(item and item.speed is not None for item in blocks)
+        has_closure = any(item and item.closed is not None for item in blocks)
         return Prediction(
             join_field("values"),
             join_field("lower"),
@@ -263,6 +264,7 @@ class Forecaster:
             dict(flags),
             join_field("congestion") if has_speed else None,
             members,
+            join_field("closed") if has_closure else None,
         )
 
 

@@ -33,6 +33,7 @@ class Forecast:
     upper: NDArray[np.float32] | None = None
     speed: NDArray[np.float32] | None = None  # None if the readings have no speed
     congestion: NDArray[np.float32] | None = None  # its probability; None without speeds
+    closed: NDArray[np.float32] | None = None  # 1 if it is closed or stands still; None if none is
     # The rows of each group of detectors whose values change together. Empty means any grouping.
     block_rows: tuple[Integers, ...] = ()
 

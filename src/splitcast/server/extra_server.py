@@ -8,9 +8,11 @@ A changed manifest follows in the background, since unpickling a hub's takes 0.1
 
 import asyncio
 import os
+import signal
 import socket
 import time
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from math import inf
 from pathlib import Path
@@ -160,6 +162,9 @@ class ExtraServer(ExtraServerInterface):
     async def run_server(self) -> None:
         """Run until the main server kills this process."""
         arguments, channel = self._arguments, self._channel
+        # The main server's SIGIO must reach this thread before it answers another request.
+        block_signal = partial(signal.pthread_sigmask, signal.SIG_BLOCK, [signal.SIGIO])
+        channel.loop.set_default_executor(ThreadPoolExecutor(initializer=block_signal))
         watcher = ConfigurationWatcher(self._hold_requests)
         with watcher.watch_files(Path(arguments.directory)):
             connection = socket.socket(fileno=arguments.channel_descriptor)

@@ -50,6 +50,7 @@ class _ValueEncoder:
             "forecast_speed": ("speed", f"Forecast speed, in {parameters.get_speed_unit()}"),
             f"forecast_{target}": ("values", f"Forecast, in {parameters.unit}"),
             "congestion_probability": ("congestion", "Of a speed under 60% of the free-flow speed"),
+            "detector_closed": ("closed", "1 if the road is closed or its traffic stands still"),
         }
         table = decode_detector_table(content.detectors)
         block_rows = table.list_block_rows()

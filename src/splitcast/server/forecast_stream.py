@@ -16,7 +16,7 @@ from typing import Any, Protocol
 from weakref import ref
 
 from splitcast.http.authentication import Grant
-from splitcast.http.responses import encode_error_response
+from splitcast.http.responses import HttpError, encode_error_response
 from splitcast.http.time_slices import TimeSlicer
 from splitcast.ipc.shared_publication import ServedForecast
 from splitcast.server.backend import ServingBackend
@@ -98,8 +98,7 @@ class EventStream:
                         self.content, self.version, self.rate_deadline = content, version, inf
                         data = self.source.encode_data(forecast)
             except Exception as error:
-                data = encode_error_response(error).partition(b"\r\n\r\n")[2]
-                sink.write_event(b"event: error\ndata: %b\n\n" % data, is_last=True)
+                sink.write_event(b"event: error\ndata: %b\n\n" % _encode_error(error), is_last=True)
                 return True
             if isinstance(data, bytes):
                 sink.write_event(b"event: %b\ndata: %b\n\n" % (name, data))
@@ -110,6 +109,13 @@ class EventStream:
             if data or is_silent:
                 self.write_time = now
         return content is self.content
+
+    def write_unavailable(self, sink: EventSink, data: bytes, now: float) -> None:
+        """Write that event or a heartbeat. Neither needs a valid token."""
+        is_new = self.version != UNAVAILABLE
+        if (is_new or now - self.write_time >= HEARTBEAT_INTERVAL_S) and sink.is_writable():
+            self.content, self.version, self.write_time = None, UNAVAILABLE, now
+            sink.write_event(b"event: unavailable\ndata: %b\n\n" % data if is_new else b":\n\n")
 
     def _prepare_data(self) -> bool:
         self.preparation = self.source.prepare_data()
@@ -131,10 +137,16 @@ class StreamHub:
     """Visits the streams in passes, which give way to requests after each time slice."""
 
     def __init__(
-        self, backend: ServingBackend, get_hold: Callable[[], asyncio.Future[None] | None]
+        self,
+        backend: ServingBackend,
+        get_hold: Callable[[], asyncio.Future[None] | None],
+        wait_for_hold: Callable[[asyncio.Future[None]], asyncio.Future[None]],
     ) -> None:
-        """`get_hold` returns a future while changed tokens have not been read."""
-        self._backend, self._get_hold = backend, get_hold
+        """`get_hold` returns a future while changed tokens have not been read.
+
+        `wait_for_hold` limits the wait for that future, and raises HttpError after the timeout.
+        """
+        self._backend, self._get_hold, self._wait_for_hold = backend, get_hold, wait_for_hold
         self._awaited_hold: asyncio.Future[None] | None = None
         self._streams: dict[EventSink, EventStream] = {}  # those with a rate limit by event_time
         self._unvisited: deque[EventSink] = deque()  # of the present pass; new streams first
@@ -168,7 +180,7 @@ class StreamHub:
             self._awaited_hold = hold
             hold.add_done_callback(lambda _: self._schedule_visit())
         if self._awaited_hold and not self._awaited_hold.done():
-            return
+            return self._report_long_hold(self._awaited_hold)
         self._awaited_hold = None
         forecast, now = self._backend.get_forecast(), monotonic()
         content = _identify_content(forecast)
@@ -181,6 +193,18 @@ class StreamHub:
             poll_interval_s = SHORT_POLL_INTERVAL_S if has_many else POLL_INTERVAL_S
             delay_s = 0 if self._unvisited else poll_interval_s
             self._callback = asyncio.get_running_loop().call_later(delay_s, self._visit_streams)
+
+    def _report_long_hold(self, hold: asyncio.Future[None]) -> None:
+        """Runs once a second. Where a request would get 503, streams get `unavailable`."""
+        try:
+            self._wait_for_hold(hold)
+        except HttpError as error:
+            now, data = monotonic(), _encode_error(error)
+            for sink, stream in list(self._streams.items()):
+                stream.write_unavailable(sink, data, now)
+        if self._streams:
+            loop = asyncio.get_running_loop()
+            self._callback = loop.call_later(IDLE_PASS_INTERVAL_S, self._visit_streams)
 
     def _run_slice(self, now: float) -> None:
         unvisited, slice_end = self._unvisited, self._slicer.start_slice(now)
@@ -205,6 +229,10 @@ class StreamHub:
         """By the next pass, the prepared data could be evicted from the cache."""
         if not self._get_hold():
             self._visit_stream(sink, monotonic())
+
+
+def _encode_error(error: Exception) -> bytes:
+    return encode_error_response(error).partition(b"\r\n\r\n")[2]
 
 
 def _identify_content(forecast: ServedForecast | None) -> object:

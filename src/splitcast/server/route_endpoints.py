@@ -38,7 +38,6 @@ from splitcast.server.travel_times import (
     LOWER_COEFFICIENTS,
     UPPER_COEFFICIENTS,
     compute_travel_times,
-    find_closed_horizons,
 )
 from splitcast.settings.routes import Route, read_routes
 from splitcast.settings.site_configuration import SiteConfiguration
@@ -121,26 +120,19 @@ class RouteCalculator:
     def compute_route(self, route_id: str) -> RouteTimes:
         segments = self.routes[route_id]
         speed_name = "values" if self._content.summary.target == "speed" else "speed"
-        arrays = np.full((4, len(segments), len(HORIZONS_MIN)), np.nan)
-        speeds, congestion, forecasts, upper = arrays
-        is_closed = np.zeros(speeds.shape, np.bool_)
+        arrays = np.full((3, len(segments), len(HORIZONS_MIN)), np.nan)
         ids_by_flag: dict[str, dict[str, None]] = {}
         aliases = self._configuration.history_aliases
         for index, position in enumerate(self._list_positions(route_id)):
             if position:
-                block = self._decode_block(position[0])
-                detector_id = segments[index].detector_id
-                flags = self._group_flags(position[0]).get(
-                    aliases.get(detector_id, detector_id), []
-                )
-                names = speed_name, "congestion", *(("values", "upper") if flags else ())
-                for name, target in zip(names, arrays, strict=False):
+                block, detector_id = self._decode_block(position[0]), segments[index].detector_id
+                for name, target in zip((speed_name, "congestion", "closed"), arrays, strict=True):
                     if (values := block.get_array(name)) is not None:
                         target[index] = values[position[1]]
-                for flag in flags:
+                flags_by_id = self._group_flags(position[0])
+                for flag in flags_by_id.get(aliases.get(detector_id, detector_id), ()):
                     ids_by_flag.setdefault(flag, {})[detector_id] = None
-                if flags:
-                    is_closed[index] = find_closed_horizons(flags, forecasts[index], upper[index])
+        speeds, congestion, is_closed = arrays[0], arrays[1], arrays[2] == 1
         lengths_m = np.array([segment.length_m for segment in segments])
         # A read token must get no more digits than /v1/forecast has.
         times = compute_travel_times(

@@ -71,7 +71,7 @@ class Router:
             "bulk": JobQueue("bulk ingest", BULK_TIMEOUT_FACTOR * job_timeout_s),
         }
         self._queues["ingest"].link_queue(self._queues["bulk"])
-        self.streams = StreamHub(backend, self._get_pending_hold)
+        self.streams = StreamHub(backend, self._get_pending_hold, self._wait_for_hold)
         self.refusals, row_store = RefusalQueue(), RowStore()
         self._forecasts = ForecastService(backend, partial(self._verify_token, "read"), row_store)
         self.stalls = StallDetector(backend.has_replicas)
@@ -115,7 +115,9 @@ class Router:
             # A request waits for one hold only, so constant changes cannot starve it.
             hold = request.hold = request.hold or self._get_pending_hold()
             if hold and not hold.done() and self._find_endpoint(request).permission:
-                return self._wait_for_hold(hold)
+                return Retry(self._wait_for_hold(hold))
+            if hold and not hold.done() and request.path == b"/readyz":
+                self._wait_for_hold(hold)  # it is ready until requests get 503
             if not self._backend.has_current_access() and self._find_endpoint(request).permission:
                 if future := self._backend.wait_for_access():
                     return Retry(future)
@@ -172,8 +174,8 @@ class Router:
     def _get_pending_hold(self) -> asyncio.Future[None] | None:
         return self.hold if self.hold and not self.hold.done() else None
 
-    def _wait_for_hold(self, hold: asyncio.Future[None]) -> Retry:
-        """Raise 503 once `hold` has lasted for the timeout of a job."""
+    def _wait_for_hold(self, hold: asyncio.Future[None]) -> asyncio.Future[None]:
+        """Return a future that ends with `hold` or at the timeout of a job, and then raise 503."""
         if hold not in self._hold_waiters:
             self._hold_waiters[hold] = asyncio.create_task(_wait_for_future(hold, self._timeout_s))
             hold.add_done_callback(self._hold_waiters.pop)
@@ -183,7 +185,7 @@ class Router:
                 "again yet, because the disk stalls or the site is overloaded; repeat the request"
             )
             raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
-        return Retry(waiter)
+        return waiter
 
     def _delay_refusal(self, response: bytes) -> asyncio.Future[JobResult]:
         future: asyncio.Future[JobResult] = asyncio.get_running_loop().create_future()

@@ -4,7 +4,6 @@ journal/route-travel-times.md has the errors, and the fit of the interval.
 """
 
 import math
-from collections.abc import Container
 from typing import NamedTuple
 
 import numpy as np
@@ -68,15 +67,3 @@ def compute_travel_times(
     seconds = np.where(has_times & ~meets_closure, times_s - departures_s, np.nan)
     deviations = np.nan_to_num(np.sqrt(congestion * (1 - congestion)), nan=0.25)
     return TravelTimes(seconds, lengths_m @ deviations / lengths_m.sum(), meets_closure)
-
-
-def find_closed_horizons(flags: Container[str], values: Values, upper: Values) -> NDArray[np.bool_]:
-    """Return at which horizons a detector's road is closed, from its flags and its forecast.
-
-    Inside a declared closure, `values` and `upper` are 0, or NaN if they are speeds, whereas a
-    quiet road has an interval. Any other closure lasts until traffic returns.
-    """
-    if "planned" not in flags or "undeclared" in flags:
-        return np.full(len(values), "closed" in flags)
-    is_closed_if_unknown = "closed" in flags or "no_readings" not in flags
-    return np.where(np.isnan(values), is_closed_if_unknown, (values == 0) & ~(upper > 0))
