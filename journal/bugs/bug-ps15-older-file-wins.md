@@ -8,6 +8,6 @@ Found by the independent tester `sources`, a model. Files of 10, 11 and 10 gave 
 
 **Fix.** A file's repetitions advance the source time. An older value of another period is not stored either.
 
-**Cost.** A file that only repeats values rewrites their record, once. A new version of a file that was read before does not, or a day's growing file would rewrite that day each minute.
+**Cost.** A file that only repeats values rewrites their record, once. A file that grows all day rewrites that day's record at each upload (QE14).
 
 **Test.** tests/sources/test_directory_and_mqtt_sources.py: `test_older_file_replaces_no_value_that_a_newer_one_has_repeated`.

@@ -6,7 +6,7 @@ Found by the independent tester `pulls`, a model, in the first fix of PS5. A dea
 
 **Cause.** Every future row waited for the clock.
 
-**Fix.** A document whose future rows are all zero, at several times, does not wait.
+**Fix.** A document whose future rows are all zero does not wait, if it has past readings too or they span over 15 minutes.
 
 **Cost.** With a clock that is behind, such a message is dropped. A restart reads the file again, and stores the zeros that are then past, as 0.7.0 did (PS28).
 

@@ -115,7 +115,7 @@ def test_older_file_replaces_no_value_that_a_newer_one_has_repeated(site, tmp_pa
 
 def test_zeros_that_fill_the_rest_of_a_file_are_not_stored_later(site, tmp_path, wall_clock):
     (directory := tmp_path / "in").mkdir()
-    write_file(directory, "day.csv", format_csv(5) + f"{START + 60},a,0\n{START + 120},a,0\n", 0)
+    write_file(directory, "day.csv", format_csv(5) + f"{START + 60},a,0\n", 0)
     wall_clock.now = START + 59
     site.start_source(directory=str(directory))
     read_all_files(site)
@@ -124,15 +124,24 @@ def test_zeros_that_fill_the_rest_of_a_file_are_not_stored_later(site, tmp_path,
     assert site.get_flows() == {(0, "a"): 5}
 
 
-def test_rewritten_file_causes_no_write_of_its_repetitions(site, tmp_path):
+def test_future_zeros_of_a_feed_that_is_ahead_are_stored(site, tmp_path, wall_clock):
+    (directory := tmp_path / "in").mkdir()
+    write_file(directory, "a.csv", format_csv(0) + f"{START + 60},a,0\n", 0)
+    wall_clock.now = START - 1
+    site.start_source(directory=str(directory))
+    read_all_files(site)
+    wall_clock.now += 600
+    read_all_files(site)
+    assert site.get_flows() == {(0, "a"): 0, (1, "a"): 0}
+
+
+def test_older_file_replaces_no_value_that_a_rewritten_one_has_repeated(site, tmp_path):
     (directory := tmp_path / "in").mkdir()
     site.start_source(directory=str(directory))
-    commit_ids = set()
-    for age_s in (2, 1):
-        write_file(directory, "day.csv", format_csv(5), age_s)
+    for name, flow, age_s in (("day.csv", 10, 3), ("day.csv", 10, 1), ("late.csv", 11, 2)):
+        write_file(directory, name, format_csv(flow), age_s)
         site.run_polls(lambda poll: poll.results)
-        commit_ids.add(site.store.environment.get_commit_id())
-    assert len(commit_ids) == 1
+    assert site.get_flows() == {(0, "a"): 10}
 
 
 def test_short_backlog_is_read_in_order(site, tmp_path):

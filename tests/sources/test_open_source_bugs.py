@@ -4,6 +4,7 @@ import pytest
 
 from tests.sources.test_directory_and_mqtt_sources import format_csv, read_all_files, write_file
 from tests.sources.test_http_source import create_mapping
+from tests.sources.test_pages import pull_csv_pages
 from tests.sources.test_split_lanes import format_lanes
 from tests.support.feed_servers import format_reply, needs_mosquitto, run_broker, run_feed_server
 from tests.support.readings import START
@@ -48,3 +49,10 @@ def test_restart_does_not_store_the_zeros_that_filled_a_file(site, tmp_path, wal
         site.start_source(directory=str(directory))
         read_all_files(site)
     assert site.get_flows() == {(0, "a"): 5}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="QE13: an end text looks like an error text"
+)
+def test_text_after_the_only_csv_page_ends_the_pages(site):
+    assert pull_csv_pages(site, [2], "No records found\n") == []

@@ -149,3 +149,26 @@ def test_reply_without_framing_leaves_no_validator_and_no_cache_may_answer(site)
             site.run_poll()
     headers = feed.requests[-1].headers
     assert (headers["If-None-Match"], headers["Cache-Control"]) == (None, "max-age=0")
+
+
+def pull_csv_pages(site, row_counts, last_page):
+    pages = [
+        f"Counts (page {index})\nid,t,n\n" + f"a,{START + 60 * index},5\n" * count
+        for index, count in enumerate(row_counts)
+    ]
+    with run_feed_server(lambda x: format_reply([*pages, last_page][int(x.path[2:]) - 1])) as feed:
+        mapping = create_mapping(format="csv", records="@", header_rows=2)
+        site.start_source(mapping, url=feed.url + "/?{{page}}")
+        return list_codes(site.run_poll())
+
+
+@pytest.mark.parametrize(
+    ("row_counts", "last_page", "codes"),
+    [
+        ([2], "Counts (page 9)\nid,t,n\n", []),
+        ([2, 1], "No records found\n", []),
+        ([2, 2], "Database timeout\n", ["source_malformed"]),
+    ],
+)
+def test_last_csv_page_may_differ_from_the_others(site, row_counts, last_page, codes):
+    assert pull_csv_pages(site, row_counts, last_page) == codes

@@ -38,9 +38,6 @@ class DirectoryIndex:
     def is_settling(self) -> bool:
         return bool(self._settling)
 
-    def has_name(self, name: str) -> bool:
-        return name in self._files
-
     def scan_directory(self) -> tuple[list[FileVersion], list[FileVersion]]:
         """Return the files that have a new source time, and those that no longer exist."""
         start_time, previous = time.monotonic(), self._files

@@ -48,7 +48,6 @@ class DirectoryPuller:
         self._scan_count, self._caught_up_time = 0, time.monotonic()
         self._read_duration_s = WRITE_DURATION_S  # of the last readable file
         self._uninspected: list[FileVersion] = []  # which may be site tables
-        self._read_files: dict[str, FileVersion] = {}  # the last version of each name
         self._waits: dict[FileVersion, Wait] = {}
         # By code, and then by file in the order of their monotonic retry times
         self._failures: defaultdict[str, dict[FileVersion, tuple[float, SourceError]]] = (
@@ -89,8 +88,6 @@ class DirectoryPuller:
     def _queue_files(self, files: list[FileVersion], removed: list[FileVersion]) -> None:
         for file in removed:
             self._forget_file(file)
-            if not self._index.has_name(file.name):
-                self._read_files.pop(file.name, None)
         self._scan_count += 1
         newest_time = max((file.modification_time for file in files), default=0)
         new_count = sum(self._index.source_times[file] >= self._stored_time for file in files)
@@ -143,10 +140,7 @@ class DirectoryPuller:
 
     def _read_file(self, file: FileVersion) -> Poll:
         source_time, name = self._index.source_times[file], format_file_name(file.name)
-        poll = Poll(source_time=source_time, has_backlog=True)
-        # A file that grows all day would otherwise rewrite the record of that day each time.
-        poll.records_repetitions = self._read_files.get(file.name, file) == file
-        self._read_files[file.name] = file
+        poll = Poll(source_time=source_time, records_repetitions=True, has_backlog=True)
         self._forget_file(file)
         start_cpu_s = time.process_time()
         try:

@@ -94,7 +94,8 @@ class DocumentReader:
         A row of an unknown detector is finished, since the source restarts with a new detector.
         """
         valid_time = min(
-            (item.findings.future_rows.get_valid_time() for item in results), default=math.inf
+            (item.findings.future_rows.get_valid_time(item.accepted_count > 0) for item in results),
+            default=math.inf,
         )
         if any(item.findings.unmatched_records for item in results):
             self.needs_table = True

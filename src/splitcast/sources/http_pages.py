@@ -62,6 +62,7 @@ class PageFetcher:
         )
         self._runner = asyncio.Runner(loop_factory=asyncio.new_event_loop)
         self._empty_page_count, self._is_page_promised = 0, False
+        self._last_record_count = self._max_record_count = 0  # of the earlier pages
         self.request_count, self.server_time = 0, 0.0
         self.validators: Validators | None = None  # after `fetch_all_pages`
 
@@ -153,9 +154,17 @@ class PageFetcher:
     def _check_page(self, summary: PageSummary, has_next_page: bool) -> None:
         """Some servers send an error with the status 200. It must not count as the last page."""
         reader = self._reader
+        # Without a promise of more, the page after a shorter one is beyond the end.
+        is_beyond_end = (
+            not self._is_page_promised and self._last_record_count < self._max_record_count
+        )
+        self._last_record_count = summary.record_count
+        self._max_record_count = max(self._max_record_count, summary.record_count)
         if summary.is_data:
             reader.page_names |= summary.names
-        elif not has_next_page and (self.request_count > 1 or self._must_be_complete):
+        elif not (has_next_page or is_beyond_end) and (
+            self.request_count > 1 or self._must_be_complete
+        ):
             # JSON that has announced this page must give it a list, or at least nothing else.
             is_list_expected = self._is_page_promised and summary.has_record_list is False
             if not summary.names <= (set() if is_list_expected else reader.page_names):

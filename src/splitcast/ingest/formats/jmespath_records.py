@@ -217,7 +217,7 @@ def _iterate_rows(
     header_rows = list(islice(_split_lines(lines, delimiter), header_row_count))
     headers = list(map(list, zip_longest(*header_rows, fillvalue="")))
     labels = {label for row in header_rows[:1] for label in row if label}
-    set_labels(sorted(labels))
+    set_labels(header_rows[-1] if header_rows else [])
     # A count may equal a label that is a number.
     words = {label for label in labels if any(map(str.isalpha, label))}
     rows = _iterate_body(lines, delimiter, len(headers))

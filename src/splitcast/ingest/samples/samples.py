@@ -12,6 +12,7 @@ from splitcast.ingest.samples.timestamps import format_timestamp
 from splitcast.schema.quantities import Quantity
 from splitcast.schema.readings import ReadingBlock
 
+MAX_EMPTY_FUTURE_S = 900  # of future rows without traffic that may still be measurements
 MAX_EXAMPLES_PER_CAUSE = 100
 REJECTED = -1  # period_s of a rejected sample that is kept because it shows the spacing of the rows
 QUANTITIES: tuple[Quantity, ...] = get_args(Quantity)
@@ -85,9 +86,10 @@ class FutureRows:
             values = np.where(np.isnan(samples["flow"]), others, samples["flow"])
             self.has_traffic |= bool((values > 0).any())
 
-    def get_valid_time(self) -> float:
+    def get_valid_time(self, follows_readings: bool) -> float:
         """Return when the first can be stored, or inf if they only fill the rest of a table."""
-        is_padding = self.first_time < self.last_time and not self.has_traffic
+        is_long = self.last_time - self.first_time > MAX_EMPTY_FUTURE_S
+        is_padding = (follows_readings or is_long) and not self.has_traffic
         return np.inf if is_padding else self.first_time
 
 
