@@ -278,6 +278,29 @@ def test_daily_dropout_between_counting_detectors_stays_masked(weekdays, first_d
     assert corridor.predict_served().values[3].min() > 25
 
 
+@pytest.mark.parametrize("is_confirmed", [False, True])
+def test_daily_dropout_from_the_first_day_is_masked_unless_it_is_confirmed(is_confirmed):
+    corridor = Corridor()
+    for start in range(MONDAY + 9 * HOUR_S, corridor.end, DAY_S):
+        corridor.set_failure("zero", 3, start, start + 5 * HOUR_S)
+    flags = corridor.advance_to(NOON)
+    if is_confirmed:
+        corridor.confirm_level(detectors=("d3",), start="2024-01-01T00:00:00Z")
+        flags = corridor.history.get_detector_flags(NOON)
+    assert flags.get("stuck") == (None if is_confirmed else ["d3"])
+    assert (corridor.history.read_means(corridor.times) == 0).any() == is_confirmed
+
+
+def test_standstill_in_an_event_is_closed_as_quickly_as_without_it():
+    corridor = Corridor()
+    corridor.scale_traffic(0.06, MONDAY)
+    corridor.values["occupancy"] = corridor.flow / 4000
+    corridor.set_failure("zero", slice(3, 6), NOON)
+    corridor.values["occupancy"][corridor.select_rows(NOON), 3:6] = 0.97
+    corridor.declare_event(NOON - HOUR_S, NOON + HOUR_S)
+    assert corridor.advance_to(NOON + 3 * INTERVAL_S)["closed"] == ["d3", "d4", "d5"]
+
+
 def test_nightly_closure_of_a_road_is_followed():
     corridor = Corridor(NOON + 9 * DAY_S)
     for start in range(NOON - 2 * HOUR_S, corridor.end, DAY_S):

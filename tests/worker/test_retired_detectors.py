@@ -11,22 +11,11 @@ from tests.history.support import NOON, add_flows, create_parameters
 PARAMETERS = create_parameters(history_days=2)
 
 
-@pytest.mark.parametrize(
-    "interim_ids",
-    [
-        "abcd",
-        pytest.param(
-            "abc",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="QC6: the snapshot omits a retired id"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("interim_ids", ["abcd", "abc"])
 def test_lasting_fault_stays_masked_when_its_detector_is_listed_again(tmp_path, interim_ids):
     flows = np.random.default_rng(0).poisson(200, (12 * 288, 4))
     flows[6 * 288 :, 3] *= 12
-    for detector_ids, day_count in (("abcd", 12), (interim_ids, 3), ("abcd", 3)):
+    for detector_ids, day_count in (("abcd", 12), *[(interim_ids, 3)] * 2, ("abcd", 3)):
         history = SiteHistory(PARAMETERS, detector_ids)
         with closing(ReadingStore(tmp_path, PARAMETERS.interval_s)) as store:
             screening_file = ScreeningFile(tmp_path, store)

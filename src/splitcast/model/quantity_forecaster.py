@@ -16,6 +16,9 @@ from splitcast.schema.arrays import Floats
 from splitcast.schema.quantities import Quantity
 
 MAX_ROUNDED_COUNT = 10  # vehicles per label
+# Between the two members, in units of about 15% of a detector's level. Beyond them, at one forecast
+# or on average, the online member has diverged and is not served.
+MAX_MEMBER_DISTANCE, MAX_MEAN_MEMBER_DISTANCE = 6.0, 1.5
 _ALL_ALLOWED = np.ones((1, 1, 1), np.bool_)
 
 
@@ -116,11 +119,17 @@ def _trace_members(
         if member == "frozen":
             sides = network.forecast_sides(weights, state)[0] * unit * interval_scales
     members = np.concatenate(deviations, 1)[0] * unit + profile
-    values = np.fmax(members[0] + online_share * (members[1] - members[0]), 0)
+    differences = members[1] - members[0]
+    distances = np.fmin(np.abs(differences) / unit[0], MAX_MEMBER_DISTANCE)
+    mean_distance = distances.sum(axis=1, keepdims=True).sum(axis=0, keepdims=True) / distances.size
+    is_served = (distances < MAX_MEMBER_DISTANCE) & (mean_distance < MAX_MEAN_MEMBER_DISTANCE)
+    values = np.fmax(members[0] + np.where(is_served, online_share * differences, 0), 0)
     # The absolute error of a count is lowest at its median, which is an integer.
     counts = values * rows_per_bin
     values = np.where(counts < rounding_limit, np.rint(counts) / rows_per_bin, values)
-    blended = logits[0][0] + congestion_share * (logits[1][0] - logits[0][0])
+    blended = logits[0][0] + np.where(
+        is_served, congestion_share * (logits[1][0] - logits[0][0]), 0
+    )
     below, above = sides * interval_factors
     served = (
         values,

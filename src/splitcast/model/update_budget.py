@@ -12,6 +12,7 @@ from collections.abc import Sequence
 from splitcast.model.config import ModelConfig
 from splitcast.schema.time_grid import DAY_S
 
+MAX_UPDATE_RATE = 0.004  # the learning rate of one update; training diverges at 0.03
 OBSERVED_LAG_DAYS = 0.1  # observed_days counts a feed's readings up to this much later
 
 
@@ -39,6 +40,8 @@ class UpdateBudget:
     def spend_update(self, group: int, use_count: int = 1) -> float:
         """Return the fraction of the full rate for one of `use_count` updates on the same batch."""
         fraction = min(1.0, self._remaining[group] / self._config.annealing_updates) / use_count
+        if fraction * self._config.learning_rate > MAX_UPDATE_RATE:
+            fraction = MAX_UPDATE_RATE / self._config.learning_rate
         self._remaining[group] -= fraction
         return fraction
 

@@ -26,8 +26,10 @@ from splitcast.history.history import History
 from splitcast.history.screening.snapshot import (
     add_envelopes,
     add_faults,
+    encode_snapshot,
     find_source_columns,
     migrate_snapshot,
+    select_faulty_detectors,
 )
 from splitcast.history.site_history import SiteHistory
 from splitcast.protocol.clock import compute_phase
@@ -151,13 +153,42 @@ class ScreeningFile:
 
     def _encode_entries(self, blocks: Iterable[History]) -> Iterator[bytes]:
         yield MAGIC
+        block, site_ids = None, set[str]()
         for block in blocks:
             yield_to_foreground()
+            # `site update --qualify-ids` renames ID to SITE/ID.
+            site_ids.update(block.detector_ids, (x.partition("/")[2] for x in block.detector_ids))
             if snapshot := block.export_snapshot(includes_saved=True):
-                encoded_ids = msgpack.encode(block.detector_ids)
-                yield ENTRY_HEADER.pack(len(encoded_ids), CHECKSUM_SIZE + len(snapshot))
-                yield from (encoded_ids, self._compute_checksum(block, snapshot), snapshot)
+                yield from self._encode_entry(block, block.detector_ids, snapshot)
                 block.save_readings()  # the export has made all of its pages resident
+        if block:
+            yield from self._encode_retired_entries(block, site_ids)
+
+    def _encode_entry(
+        self, block: History, detector_ids: tuple[str, ...], snapshot: bytes
+    ) -> Iterator[bytes]:
+        encoded_ids = msgpack.encode(detector_ids)
+        yield ENTRY_HEADER.pack(len(encoded_ids), CHECKSUM_SIZE + len(snapshot))
+        yield from (encoded_ids, self._compute_checksum(block, snapshot), snapshot)
+
+    def _encode_retired_entries(self, block: History, site_ids: set[str]) -> Iterator[bytes]:
+        """Keep the faults of retired detectors while the window has their readings.
+
+        Such a detector may be listed again. block is any of the site.
+        """
+        interval_s, window_s = block.grid.interval_s, (block.parameters.history_days + 2) * DAY_S
+        first_row = ((block.latest_timestamp or 0) - window_s) // interval_s
+        with suppress(OSError, DecodeError), self._path.open("rb") as file:
+            for detector_ids, offset, size in _list_entries(file):
+                if retired_ids := tuple(x for x in detector_ids if x not in site_ids):
+                    file.seek(offset)
+                    content = self._verify_snapshot(block, detector_ids, file.read(size))
+                    if content and (
+                        kept := select_faulty_detectors(content, retired_ids, first_row, interval_s)
+                    ):
+                        yield from self._encode_entry(
+                            block, kept.detector_ids, encode_snapshot(kept)
+                        )
 
     def _verify_snapshot(
         self, block: History, site_ids: tuple[str, ...], content: bytes

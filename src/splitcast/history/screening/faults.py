@@ -30,6 +30,7 @@ class Faults(NamedTuple):
     closed_times: Integers  # Unix seconds of the last row in which its road was closed
     change_counts: Integers  # between its readings, up to MIN_CHANGE_COUNT
     run_lengths: Integers  # the readings in its ongoing run of one value
+    last_counts: Floats  # its last unmasked flow above 0
     # The others are of speeds beside another target.
     is_speed_stuck: Booleans
     last_speeds: Floats
@@ -54,7 +55,8 @@ class Faults(NamedTuple):
 
 def create_faults(width: int) -> Faults:
     flags, counts = np.zeros(width, np.bool_), np.zeros(width, np.int64)
-    return Faults(flags, counts, counts, counts, flags, np.zeros(width, np.float32), counts, counts)
+    values = np.zeros(width, np.float32)
+    return Faults(flags, counts, counts, counts, values, flags, values, counts, counts)
 
 
 def count_run_rows(interval_s: int) -> int:
@@ -92,6 +94,17 @@ def find_initial_faults(
     return is_fault, faults._replace(
         change_counts=counts[-1].copy(), run_lengths=lengths[-1].copy()
     )
+
+
+def find_sudden_stops(
+    last_counts: Floats, counts: Floats, is_faulty: Booleans, nearby: Integers
+) -> Booleans:
+    """Return where a large count was the last one before zeros, while a nearby detector counts.
+
+    That stands in for the reference of an hour that has none. Traffic that ends falls gradually.
+    """
+    is_counting = np.pad((counts > 0) & ~is_faulty, ((0, 0), (0, 1)))
+    return np.asarray((last_counts >= MIN_STUCK_COUNT) & is_counting[:, nearby].any(axis=2))
 
 
 def mark_run_starts(values: Floats, causes: Causes) -> Causes:

@@ -8,7 +8,7 @@ from functools import partial
 import numpy as np
 import xxhash
 
-from splitcast.history.periods import Period, mark_periods
+from splitcast.history.periods import Period, find_newest_starts, mark_periods
 from splitcast.history.ring import NO_ROW, Ring
 from splitcast.history.screening.carryover import (
     MEAN_FIELD,
@@ -37,6 +37,7 @@ from splitcast.history.screening.faults import (
     count_run_rows,
     extend_faults,
     find_initial_faults,
+    find_sudden_stops,
     mark_run_starts,
 )
 from splitcast.history.screening.occupancy import find_queues, get_full_value, replace_routine_zeros
@@ -502,8 +503,8 @@ class Screener:
         if shifts.is_shifted.any():
             is_spike &= is_code | ~(shifts.is_shifted & (values < 2 * typical))
         judged, is_exempt = values, None
-        if is_event is not None:
-            shares[is_event] = EVENT_SHARE
+        if is_event is not None:  # which does not explain the zeros of a blocked loop
+            shares[is_event & ~self._find_blocked_loops(rows, state.reference)] = EVENT_SHARE
             limit = EVENT_CEILING_FACTOR * np.fmax.reduce(state.reference.ceiling)
             is_exempt = is_event & ~(is_code | (values > limit))
             is_spike &= ~is_exempt
@@ -545,7 +546,15 @@ class Screener:
             sent = self._targets.read_rows(range(start, stop))
             np.copyto(trusted, sent, where=is_planned[RECENT_ROWS:] & (sent > 0))
         if self._tolerances.is_count:
+            counts = fill_forward(trusted, trusted > 0, faults.last_counts)
+            faults = faults._replace(last_counts=counts[-1].copy())
             due_counts = np.minimum(typical, filled[:-1])
+            if (is_unknown := np.isnan(typical) & (trusted == 0)).any():
+                is_unknown &= (
+                    find_newest_starts(self.periods, "confirmed_level", start, self._width) == 0
+                )
+                is_unknown &= find_sudden_stops(counts[:-1], trusted, was_faulty, self.nearby)
+                np.copyto(due_counts, counts[:-1], where=is_unknown)
         elif flows := self._readings.get("flow"):
             due_counts = estimate_due_counts(flows, rows, self._rows_per_day, was_faulty)
         else:
@@ -566,11 +575,7 @@ class Screener:
             if is_planned is not None:
                 is_reduced |= is_planned[RECENT_ROWS:] & ~is_stopped
             is_flowing = (filled[1:] > 0) & ~(is_stopped | is_reduced | is_stuck)
-            is_blocked = np.zeros_like(is_stopped)
-            if occupancies := self._readings.get("occupancy"):
-                is_blocked = occupancies.read_rows(
-                    rows
-                ) >= BLOCKED_OCCUPANCY * self.get_full_occupancy(state.reference)
+            is_blocked = self._find_blocked_loops(rows, state.reference)
             is_recent = times - all_stop_times <= max(MAX_STOP_LAG_S, self._grid.interval_s)
             traffic = Traffic(
                 is_stopped,
@@ -640,6 +645,12 @@ class Screener:
             learned_factors=state.learned_factors,
             doubts=state.doubts,
         )
+
+    def _find_blocked_loops(self, rows: Integers, reference: Reference) -> Booleans:
+        if occupancies := self._readings.get("occupancy"):
+            limit = BLOCKED_OCCUPANCY * self.get_full_occupancy(reference)
+            return np.asarray(occupancies.read_rows(rows) >= limit)
+        return np.zeros((len(rows), self._width), np.bool_)
 
     def _find_closures(
         self, rows: Integers, traffic: Traffic, closed_times: Integers

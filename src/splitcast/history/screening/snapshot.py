@@ -13,7 +13,7 @@ import numpy as np
 
 from splitcast.history.periods import Period, find_newest_starts
 from splitcast.history.ring import NO_ROW
-from splitcast.history.screening.carryover import MEAN_FIELD, SPEED_FIELD
+from splitcast.history.screening.carryover import MEAN_FIELD, SPEED_FIELD, find_masked_columns
 from splitcast.history.screening.causes import Cause, Causes
 from splitcast.history.screening.envelope import MIN_DAY_COUNT, create_envelope
 from splitcast.history.screening.faults import MIN_CHANGE_COUNT, create_faults
@@ -65,6 +65,23 @@ def decode_snapshots(contents: Sequence[bytes], detector_ids: tuple[str, ...]) -
     for other, is_taken in others:
         _copy_columns(merged, other, is_taken)
     return merged
+
+
+def select_faulty_detectors(
+    content: bytes, detector_ids: tuple[str, ...], first_row: int, interval_s: int
+) -> Snapshot | None:
+    """Return the snapshot of those of detector_ids that it leaves masked or flagged, if any.
+
+    One that ends before first_row has none.
+    """
+    snapshot = decode_snapshots([content], detector_ids)
+    row = max(snapshot.checkpoints)
+    state = snapshot.checkpoints[row]
+    is_flagged = find_masked_columns(state) | (state.envelope.deviation_ends > row * interval_s)
+    columns = np.flatnonzero(is_flagged.any(axis=0) | state.faults.is_faulty)
+    if row < first_row or not len(columns):
+        return None
+    return _select_detectors(snapshot, tuple(detector_ids[x] for x in columns), columns)
 
 
 def find_source_columns(source_ids: Sequence[str], detector_ids: Sequence[str]) -> Integers:
