@@ -56,10 +56,7 @@ def test_route_through_a_standstill_is_closed(api, target):
     assert get_route(api, region)["closed"][0]
 
 
-@pytest.mark.parametrize(
-    "has_event",
-    [False, pytest.param(True, marks=mark_open_bug("QD2: an event slows the evidence of zeros"))],
-)
+@pytest.mark.parametrize("has_event", [False, True])
 def test_standstill_in_an_event_has_no_free_flow_time(api, has_event):
     site = (region := Region(interval_s=60, mean=10)).site
     if has_event:
