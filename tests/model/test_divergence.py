@@ -26,4 +26,6 @@ def test_online_member_that_has_diverged_is_not_served(deviation):
     state = region.models["a"].get_state()
     noise = np.random.default_rng(0).standard_normal(len(state["serving_weights"]), np.float32)
     region.models["a"].load_state(state | {"serving_weights": noise * np.float32(deviation)})
-    assert_allclose(region.get_prediction("a", use_neighbors=False).values, expected.values, rtol=0.1)
+    assert_allclose(
+        region.get_prediction("a", use_neighbors=False).values, expected.values, rtol=0.1
+    )
