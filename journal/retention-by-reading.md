@@ -21,7 +21,8 @@ its values: 62.9 MB became 127.3 MB for good after 1 of 500 detectors was delete
 | Compress the record | Random float32 values do not shrink, and the second copy stays. Not built. |
 | **Three compressed bit masks per layer: equal to the chunk, tombstone, own value** | Chosen. Only the own values are stored. |
 
-Only layers of at least an eighth of the chunk refer to it, and never the merged corrections, so that a salvage of a corrupt chunk still finds those.
+Only the layer with the most readings refers to the chunk, so that a salvage of a corrupt chunk still finds the corrections. At first every layer of an eighth
+of the chunk did, and one flipped bit then lost an imported correction.
 A first limit of 75% own values left the deletion of 400 of 500 detectors unpacked, at 1.23 times the imported size; the limit is now 90%.
 
 ## The size limit

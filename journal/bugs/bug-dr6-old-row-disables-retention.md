@@ -8,7 +8,7 @@ Found by the independent tester `uptime`, a model. With one dead detector in a f
 **Cause.** One row over 7 days old marked the whole post as imported, and one imported reading exempted its whole chunk. So a late correction also
 kept 32 intervals of all detectors for good.
 
-**Fix.** Only the old rows' new values are exempt. In a chunk of posted readings, a RETAINED layer marks their cells, and the rest of the chunk
+**Fix.** Only the old rows are exempt. In a chunk of posted readings, a RETAINED layer marks their cells, and the rest of the chunk
 expires.
 
 **Cost.** Reading store format 5. Chunks that an earlier release has marked as imported stay exempt, since they cannot be told from real imports;

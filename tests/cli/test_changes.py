@@ -11,6 +11,7 @@ from contextlib import closing
 import numpy as np
 import pytest
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from splitcast.admin.document_editing import ReadingWriter
 from splitcast.cli.changes import ReadingEditor
@@ -471,3 +472,11 @@ def test_printed_undo_of_a_redo_keeps_the_repetitions_of_other_posts(site):
     assert export_readings(site) == before != redone
     run_printed_command(output)
     assert export_readings(site) == redone
+
+
+def test_finalize_covers_unlisted_and_unfinished_changes(site):
+    with closing(ReadingStore(site / "state", 60)) as store:
+        store.apply_operation(replace(plan_post(create_block([500], flow=1)), is_split=True))
+        operations = ChangePlanner(store, 1).plan_import([create_block([600], flow=1)], "file")
+        store.apply_operation(next(operations))
+    assert "Finalized 3 changes" in invoke_command("finalize", site, "--yes")

@@ -209,7 +209,7 @@ def list_changes(
         for entry in entries:
             del entry["is_listed"], entry["reversal_stamp"], entry["stamp"]
             del entry["direction_count"], entry["selection_digest"], entry["latest_chunk_start"]
-            del entry["reverted_ids"]
+            del entry["reverted_ids"], entry["restored_ids"]
             entry["is_partly_undone"] = entry["change_id"] in partial_ids
             for name in ("created_at", "updated_at", "start", "end"):
                 entry[name] = format_timestamp(entry[name])
@@ -341,8 +341,8 @@ def finalize_changes(directory: Path, until: str | None, yes: bool) -> None:
         planner = editor.planner
         changes = [
             change
-            for change in planner.list_changes(*span)
-            if not (change.is_unfinished or planner.is_partly_reverted(change))
+            for change in planner.list_changes(*span, includes_unlisted=True)
+            if not planner.is_partly_reverted(change)
         ]
         if changes:
             require_consent(f"end the undo period of {len(changes):,} changes", "--yes", yes)

@@ -787,3 +787,29 @@ def test_backup_with_qualified_ids_differs_from_a_store_without_them(site, tmp_p
     assert restore_and_compare(create_backup(other, tmp_path)[0], site) == {0: (9, 5)}
     with closing(ReadingStore(site / "state", 60)) as store:
         assert get_cells(*store.read_blocks()) == {(0, "a"): 9, (1, "a"): 5, (2, "a"): 6}
+
+
+def test_newer_backup_reports_a_fill_whose_undo_it_has_finalized(site, tmp_path):
+    with closing(ReadingStore(site / "state", 60)) as store:
+        operations = ChangePlanner(store, 1).plan_import([create_block([50], flow=7)], "file")
+        change_id = run_operations(store.apply_operation, operations).change_id
+    older = create_backup(site, tmp_path / "older.zip")[0]
+    invoke_site_command("undo", site, change_id)
+    invoke_site_command("finalize", site, "--yes")
+    newer = create_backup(site, tmp_path / "newer.zip")[0]
+    shutil.rmtree(site / "state/readings")
+    write_flow(site, [100], 6)
+    restore_backup(older, site)
+    assert restore_and_compare(newer, site) == {50: (7, None)}
+
+
+def test_corrupt_chunk_with_packed_layers_keeps_an_imported_correction(site, tmp_path, monkeypatch):
+    monkeypatch.setattr(packing, "MIN_PACKED_BYTES", 0)
+    write_flow(site, [2, 3], 6)
+    path = create_backup(site, tmp_path)[0]
+    with closing(ReadingStore(site / "state", 60)) as store:
+        operations = ChangePlanner(store, 1).plan_import([create_block([0, 1], flow=9)], "file")
+        run_operations(store.apply_operation, operations)
+    corrupt_flow(site, 6)
+    restore_backup(path, site, accept_loss=True)
+    assert read_flows(site / "state") == {0: 9, 1: 9, 2: 6, 3: 6}

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from splitcast.errors import StorageError
 from splitcast.storage.readings import appendices, packing, records
 from splitcast.storage.readings.changes import ChangePlanner, plan_post, run_operations
 from splitcast.storage.readings.operations import RequestRecord, RestoreRecords, StoreReadings
@@ -53,17 +54,30 @@ def test_old_row_exempts_no_other_reading_of_its_post(store, clock):
     clock.now += 8 * DAY_S
     store.apply_operation(plan_post(create_flows({(START, "a"): 1, (clock.now - 60, "b"): 2})))
     run_retention(store, clock, 20)
-    assert not get_cells(*store.read_blocks())
+    assert get_cells(*store.read_blocks()) == {(0, "a"): 1}
+
+
+def test_old_row_of_a_revising_feed_adds_no_change_to_its_chunk(store, clock):
+    store.apply_operation(plan_post(create_block([0], "ab", flow=1)))
+    clock.now += 20 * DAY_S
+    for flow in (2, 3):
+        store.apply_operation(plan_post(create_flows({(START, "a"): 1, (clock.now, "b"): flow})))
+    run_retention(store, clock, 1)
+    assert get_cells(*store.read_blocks(end=START + 60)) == {(0, "a"): 1}
 
 
 @pytest.mark.parametrize("is_appended", [False, True])
-@pytest.mark.parametrize("kind", ["late post", "late correction", "import", "undone import"])
+@pytest.mark.parametrize(
+    "kind", ["late post", "late correction", "repetition", "import", "undone import"]
+)
 def test_only_the_exempt_reading_of_a_chunk_stays(store, clock, monkeypatch, kind, is_appended):
     if is_appended:
         monkeypatch.setattr(appendices, "MIN_CHUNK_BYTES", 0)
     store.apply_operation(plan_post(create_block([0, 1], "ab", flow=1)))
     clock.now += 20 * DAY_S
-    block = create_block([2 if kind == "late post" else 1], "a", flow=7)
+    block = create_block(
+        [2 if kind == "late post" else 1], "a", flow=1 if kind == "repetition" else 7
+    )
     if kind.endswith("import"):
         run_plan(store, "plan_import", [block], "file")
     else:
@@ -139,3 +153,16 @@ def test_restored_request_ids_displace_none_and_expire_in_order(store, monkeypat
     assert post_requests() == {*"12xyz"}
     assert post_requests("3") == {*"123yz"}
     assert post_requests("4", "5") == {*"345"}
+
+
+def test_posts_leave_disk_space_for_a_finalization(store, monkeypatch):
+    used_bytes = import_history(store)
+    post = plan_post(create_block([0], flow=1))
+    store.preview_operation(post)
+    store.require_capacity(post)
+    monkeypatch.setattr(store.environment, "reserve_pages", lambda size: size < used_bytes // 2)
+    with pytest.raises(StorageError, match="No space left"):
+        store.require_capacity(post)
+    run_plan(store, "plan_deletion", None, None, None)
+    run_plan(store, "plan_finalization", store.list_changes(), START)
+    store.require_capacity(post)

@@ -3,6 +3,7 @@
 journal/lmdb-review.md and journal/store-integrity.md list the LMDB behavior behind each precaution.
 """
 
+import ctypes
 import errno
 import fcntl
 import os
@@ -37,6 +38,7 @@ DATA_FILE = "data.mdb"
 OPEN_VALUE_LIMIT = 1350  # the chunks of 30 days of 1-minute readings
 SPACE_PROBE_SIZE = 4 << 20  # a write can be cut short while a few blocks are still free
 SPACE_ERROR_CODES = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+FALLOC_FL_KEEP_SIZE = 1
 CORRUPTION_ERRORS = (
     lmdb.CorruptedError,
     lmdb.InvalidError,
@@ -80,6 +82,7 @@ class Environment:
         self._write_lock = threading.RLock()
         self._copy_lock = threading.RLock()  # keeps the map and the handle during a long read
         self._needs_reopen = False
+        self._reserved_end = 0  # of the disk space that this process has allocated to the file
         self._is_read_only = allows_read_only and _is_on_read_only_mount(self._data_path)
         self._marker = CommitMarker(directory)
         with _translate_errors(directory):
@@ -118,6 +121,35 @@ class Environment:
         with self._read_lock, _translate_errors(self.directory):
             stat = self._get_handle().stat()
         return stat["psize"] * (stat["branch_pages"] + stat["leaf_pages"] + stat["overflow_pages"])
+
+    def reserve_pages(self, byte_count: int) -> bool:
+        """Allocate disk space for `byte_count` after the last page. Return False if there is none.
+
+        The file's size stays. A file system that cannot preallocate counts as having the space.
+        """
+        with self._read_lock, _translate_errors(self.directory):
+            handle = self._get_handle()
+            end = (handle.info()["last_pgno"] + 1) * handle.stat()["psize"]
+            if end + byte_count <= self._reserved_end:
+                return True
+            byte_count += byte_count // 8  # so that few commits need this call
+            with self._data_path.open("r+b", 0) as file:
+                arguments = (
+                    file.fileno(),
+                    FALLOC_FL_KEEP_SIZE,
+                    *map(ctypes.c_int64, (end, byte_count)),
+                )
+                if (
+                    ctypes.CDLL(None, use_errno=True).fallocate(*arguments)
+                    and ctypes.get_errno() in SPACE_ERROR_CODES
+                ):
+                    return False
+            self._reserved_end = end + byte_count
+        return True
+
+    def count_free_bytes(self) -> int:
+        """Return the size of the file's pages without records."""
+        return self._data_path.stat().st_size - self.count_used_bytes()
 
     def begin_read(self, buffers: bool = False) -> AbstractContextManager[lmdb.Transaction]:
         """With `buffers`, values are views of the map, which nothing may use after the block."""
@@ -215,7 +247,7 @@ class Environment:
         with self._copy_lock, self._write_lock, self._read_lock, _translate_errors(self.directory):
             self._handle.close()
             self._marker.close()
-            self._needs_reopen = True
+            self._needs_reopen, self._reserved_end = True, 0
             with lock_store(self.directory, fcntl.LOCK_EX):
                 try:
                     replace_data_file(self.directory, data_path)

@@ -98,14 +98,18 @@ class ChangePlanner:
             f"last {UNDO_PERIOD_DAYS} days"
         )
 
-    def list_changes(self, since: int | None, until: int | None) -> list[Change]:
+    def list_changes(
+        self, since: int | None, until: int | None, includes_unlisted: bool = False
+    ) -> list[Change]:
         """Return the changes that began in a span of Unix seconds, oldest first."""
         start, end = since or 0, math.inf if until is None else until
         with self.store.open_records() as records:
             revisions = records.read_revision_changes(compute_next_stamp(0, start) - STAMP_STEP)
             changes = chain(records.list_changes(includes_revisions=False), revisions)
             selected = [
-                item for item in changes if item.is_listed and start <= item.created_at < end
+                item
+                for item in changes
+                if (item.is_listed or includes_unlisted) and start <= item.created_at < end
             ]
         return sorted(selected, key=lambda change: change.created_at)
 
@@ -190,6 +194,12 @@ class ChangePlanner:
             yield replace(operation, time=time.time(), change_id=change_id, end=operation.start)
         with self.store.open_records() as records:
             change = records.read_change(change_id)
+            is_final = records.read_final_change(change_id) is not None
+        if is_final:
+            raise InputError(
+                f"all of change {change_id} is stored, but `site finalize` ran meanwhile, "
+                "so an undo would reverse only a part of it"
+            )
         if change and change.reversal_stamp:
             raise InputError(
                 f"change {change_id} was undone while it was written, so it may be partly applied; "
@@ -316,13 +326,13 @@ class ChangePlanner:
         for change in changes:
             yield from self.plan_finalization(change, now)
         yield from self.plan_finalization(posts, now)
-        yield from self._plan_packing()
         span_s = self.store.chunk_span_s
         expiry_end, limit = ((readings_before - each) // span_s * span_s for each in (0, delay_s))
         for start, end in self._list_spans(None, limit, EXPIRY_PREFIX) or [(limit, limit)]:
             yield ExpireReadings(
                 time=time.time(), start=start, end=min(end, limit), expiry_end=expiry_end
             )
+        yield from self._plan_packing()
 
     def measure_recent_gaps(self, now: int) -> int:
         """Return the time without readings among the last CLOCK_EVIDENCE_S with readings.

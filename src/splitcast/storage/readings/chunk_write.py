@@ -43,6 +43,7 @@ from splitcast.storage.readings.selection import is_superseded, select_layers, s
 from splitcast.storage.readings.stamps import (
     decode_chunk,
     encode_chunk,
+    find_newest_stamp,
     has_tombstones,
     list_stamps,
     rename_detectors,
@@ -80,17 +81,11 @@ class ChunkWrite:
         pairs = zip(stored_layers, self.layers, strict=True)
         self._is_renamed = any(old.content is not new.content for old, new in pairs)
 
-    def exempt_layers(self, new_layers: list[Layer], stamp: int, is_post: bool) -> list[Layer]:
-        """Return `new_layers` such that their readings, and no others, are exempt from retention.
-
-        A post exempts no value that it only repeats.
-        """
-        interval_s, exempt = self._records.interval_s, new_layers
+    def exempt_layers(self, new_layers: list[Layer], stamp: int) -> list[Layer]:
+        """Return `new_layers` such that their readings, and no others, never expire."""
         if not self._records.has_key(get_key(EXPIRY_PREFIX, self._index)):  # absent, or exempt
             return [replace(x, content=replace(x.content, imported=True)) for x in new_layers]
-        if is_post:
-            exempt, _ = split_unchanged_cells(new_layers, self.layers, self.previous, interval_s)
-        return new_layers + ([create_retained_layer(exempt, stamp, interval_s)] if exempt else [])
+        return [*new_layers, create_retained_layer(new_layers, stamp, self._records.interval_s)]
 
     def set_new_layers(self, new_layers: Sequence[Layer], stamp: int) -> None:
         interval_s, self.new_layers = self._records.interval_s, list(new_layers)
@@ -108,7 +103,7 @@ class ChunkWrite:
             return
         own, final = (self.new_layers, []) if change_id else ([], self.new_layers)
         if own and is_post:
-            own, final = split_unchanged_cells(own, self.layers, self.previous, interval_s)
+            own, final = self._split_post(own)
         own = _set_change_id(own, change_id)
         if not self._addition:
             self._keep_covered_cells([_select_final_layers(self.layers)], final, self.layers)
@@ -213,6 +208,15 @@ class ChunkWrite:
         first = min(layer.content.get_first_timestamp() for layer in self.new_layers)
         last = max(layer.content.get_last_timestamp() for layer in self.new_layers)
         return first - first % interval_s, last - last % interval_s + interval_s
+
+    def _split_post(self, layers: list[Layer]) -> tuple[list[Layer], list[Layer]]:
+        """Return the cells that a post changes and the others, each with their RETAINED layer."""
+        interval_s, values = self._records.interval_s, [x for x in layers if x.period_s != RETAINED]
+        groups = split_unchanged_cells(values, self.layers, self.previous, interval_s)
+        for marks in (layer.content for layer in layers if layer.period_s == RETAINED):
+            for group in filter(None, groups):
+                group.append(create_retained_layer(group, find_newest_stamp(marks), interval_s))
+        return groups
 
     def _read_revisions(self) -> list[Revision]:
         return [

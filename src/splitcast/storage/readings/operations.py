@@ -38,6 +38,7 @@ class Change(Struct, kw_only=True):
     selection_digest: str = ""  # of a deletion's span and detectors, or of an undo's change ids
     latest_chunk_start: int = 0  # in the store at its last write, whose clock may have been behind
     reverted_ids: tuple[str, ...] = ()  # the changes whose repetitions it has undone
+    restored_ids: tuple[str, ...] = ()  # the backup's changes, whose readings a restore may have
 
     def is_past_undo_period(self, now: float, wall_time: float) -> bool:
         """The period starts at `latest_chunk_start` if the clock was behind that at the change.
@@ -117,7 +118,7 @@ class StoreReadings(_Operation, frozen=True, kw_only=True, tag="StoreReadings"):
     block: ReadingBlock  # NaN leaves a stored value unchanged
     parts: tuple[ReadingParts, ...] = ()
     imported: bool = False  # exempt from retention
-    history_end: int | None = None  # limits that to the new values in chunks with an earlier row
+    history_end: int | None = None  # limits that to its values in the chunks with an earlier row
     is_split: bool = False  # the request has several operations
     position: int = 0  # among those
     rows_digest: str = ""  # of all those, if the client chose the request_id
@@ -202,6 +203,7 @@ class ImportReadings(_Operation, frozen=True, kw_only=True, tag="ImportReadings"
     imported: bool = True  # exempt from retention
     overwrite: bool = True  # if false, readings that have another value stay
     is_last: bool = True  # of its change
+    restored_ids: tuple[str, ...] = ()  # see Change
 
 
 class DeleteReadings(_Operation, frozen=True, kw_only=True, tag="DeleteReadings"):

@@ -48,7 +48,12 @@ from splitcast.storage.readings.layers import (
 )
 from splitcast.storage.readings.operations import Change, FinalChange, RequestRecord
 from splitcast.storage.readings.packing import pack_content, unpack_content
-from splitcast.storage.readings.stamps import STAMP_STEP, has_tombstones, merge_newest
+from splitcast.storage.readings.stamps import (
+    STAMP_STEP,
+    find_newest_stamp,
+    has_tombstones,
+    merge_newest,
+)
 
 FORMAT_VERSION = 5
 FIRST_STAMPED_FORMAT = 3
@@ -71,7 +76,6 @@ REVISION_PREFIX = b"u"
 VERSION_PREFIX = b"v"
 CONTENT_PREFIXES = (CHUNK_PREFIX, LAYERS_PREFIX, PARTS_PREFIX)
 LARGE_VALUE_BYTES = 32_768
-MIN_RELATIVE_SHARE = 1 / 8  # of the chunk's bytes, for a layer to refer to the chunk's values
 INTEGER_SIZE = 8
 MIN_INDEX, MAX_INDEX = -(1 << 63), (1 << 63) - 1
 
@@ -689,13 +693,14 @@ def _encode_layers(
     layers: list[Layer], current: Chunk | None
 ) -> tuple[list[_StoredLayer], list[bytes]]:
     current_data = current and _encode_values(current)
+    relative_layer = _select_relative_layer(layers)
     indexes: dict[bytes, int] = {}
     entries = []
     for layer in layers:
         content, data = layer.content, _encode_values(layer.content)
         index, packed, is_relative = None, None, False
         if data != current_data:
-            is_relative = current is not None and _may_refer_to_chunk(layer, current)
+            is_relative = current is not None and layer is relative_layer
             if layer.period_s <= 0:  # parts are dense, and each of their posts rewrites them
                 packed = pack_content(content, current if is_relative else None)
             index = indexes.setdefault(packed or data, len(indexes))
@@ -705,12 +710,16 @@ def _encode_layers(
     return entries, list(indexes)
 
 
-def _may_refer_to_chunk(layer: Layer, current: Chunk) -> bool:
-    """Corrections keep their own values, so that they outlast a corruption of the chunk."""
-    if layer.period_s or layer.change_id == REVISIONS_ID or layer.is_undone:
-        return False
-    is_large = layer.content.count_value_bytes() >= MIN_RELATIVE_SHARE * current.count_value_bytes()
-    return is_large and count_readings(layer.content) > 0
+def _select_relative_layer(layers: list[Layer]) -> Layer | None:
+    """Return the layer with the most readings, or the oldest of those.
+
+    The others keep their own values, so that corrections outlast a corruption of the chunk.
+    """
+    return max(
+        (x for x in layers if not (x.period_s or x.is_undone or x.change_id == REVISIONS_ID)),
+        key=lambda layer: (count_readings(layer.content), -find_newest_stamp(layer.content)),
+        default=None,
+    )
 
 
 def _encode_values(chunk: Chunk) -> bytes:

@@ -126,6 +126,7 @@ class StateMachine:
         if isinstance(operation, ImportReadings | DeleteReadings):
             change = self._records.read_change(operation.change_id)
             if change and change.is_unfinished == operation.is_last:
+                change.restored_ids = getattr(operation, "restored_ids", ())
                 self._records.write_change(replace(change, is_unfinished=not operation.is_last))
         if result.overwritten or result.deleted:
             self._metadata.rewrite_version = self._metadata.version
@@ -176,7 +177,7 @@ class StateMachine:
                     operation.history_end,
                 )
                 if operation.imported and (end is None or first < end):
-                    new_layers = write.exempt_layers(new_layers, stamp, is_post=end is not None)
+                    new_layers = write.exempt_layers(new_layers, stamp)
                 write.set_new_layers(new_layers, stamp)
                 writes.append(write)
         result = sum(map(ChunkWrite.count_posted_readings, writes), OperationResult())
@@ -229,7 +230,7 @@ class StateMachine:
                     kept_count += conflict_count
             if new_layers:
                 if operation.imported:
-                    new_layers = write.exempt_layers(new_layers, stamp, is_post=False)
+                    new_layers = write.exempt_layers(new_layers, stamp)
                 write.set_new_layers(new_layers, stamp)
                 writes.append(write)
         return self._extend_change(operation, writes) + OperationResult(kept=kept_count)
@@ -271,7 +272,7 @@ class StateMachine:
             if content := encode_chunk(block):
                 new_layers = [replace(layer, content=content)]
                 if operation.imported:
-                    new_layers = write.exempt_layers(new_layers, stamp, is_post=False)
+                    new_layers = write.exempt_layers(new_layers, stamp)
                 write.set_new_layers(new_layers, stamp)
                 writes.append(write)
         return self._extend_change(operation, writes)

@@ -1,5 +1,6 @@
 """The durable store of a site's readings. `records.py` describes its format."""
 
+import errno
 import math
 import mmap
 import os
@@ -59,6 +60,8 @@ MIN_MAP_SIZE, MAX_MAP_SIZE = 64 << 30, 2 << 40
 MAX_MAP_COUNT = 4  # of stores that one process may have open, as in a restore
 MAX_ADDRESS_SPACE = MAX_MAP_COUNT * MAX_MAP_SIZE
 MAX_USED_SHARE = 7 / 8  # of the map; the rest is for retention, undos and fragmentation
+MIN_RESERVED_BYTES, MAX_RESERVED_BYTES = 1 << 20, 64 << 20  # of the disk, for the same purpose
+LARGE_SITE_RESERVED_BYTES = 16 << 20
 MAX_CHUNKS_PER_TRANSACTION = 45  # one day of 1-minute readings
 MAX_READINGS_PER_TRANSACTION = 350_000  # 4.2 MB with three quantities
 MAX_READ_BYTES = 4 << 20  # after which a read ends its transaction
@@ -130,6 +133,8 @@ class ReadingStore:
         for item in operations:
             if isinstance(item, MergeRecords) and (item.screening or item.screening_part):
                 self._write_restored_screening(item)
+        if log_index:  # another replica may have called `require_capacity`
+            self._reserve_space()
         results, writes = [], dict[int, Chunk]()
         with ExitStack() as locks:
             with self.open_records(is_read_only=False) as records:
@@ -192,11 +197,26 @@ class ReadingStore:
         """
         max_bytes = MAX_USED_SHARE * self._map_size
         is_addition = isinstance(operation, StoreReadings | ImportReadings)
+        if is_addition and not self._reserve_space():
+            raise StorageError(
+                f"store {self._directory} failed: {os.strerror(errno.ENOSPC)}; free space on its "
+                f"disk, {FULL_STORE_REMEDY}"
+            )
         if is_addition and self.environment.count_used_bytes() > max_bytes:
             raise StorageError(
                 f"store {self._directory} is full, with {max_bytes / (1 << 30):.0f} GiB of "
                 f"records; {FULL_STORE_REMEDY}"
             )
+
+    def _reserve_space(self) -> bool:
+        """Return whether the operations that free space would still have room for their writes."""
+        environment = self.environment
+        used_bytes = environment.count_used_bytes()
+        min_bytes = min(used_bytes, LARGE_SITE_RESERVED_BYTES) * self._has_large_chunks
+        byte_count = min(max(used_bytes // 4, min_bytes), MAX_RESERVED_BYTES)
+        if byte_count < MIN_RESERVED_BYTES or environment.reserve_pages(byte_count):
+            return True
+        return environment.count_free_bytes() > byte_count
 
     def preview_operation(self, operation: Operation) -> OperationResult:
         """Return the counts that `apply_operation` would return now, and change nothing."""
