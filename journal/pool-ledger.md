@@ -33,6 +33,5 @@ It fails for each of four planted defects: a failed commit that reloads the ledg
 The simulator checks that every step saves the current ledger. On 3 real replicas, none of the 223,848 labels (per detector, quantity and 5 minutes) of a killed trainer differed at its successor.
 
 ## Open
-- A correction, or screening that masks an older reading, still gives a time a second value with the same members.
-- A silent rollback of the disk is noticed only if a neighbor answers while the site starts.
+- [sent-readings.md](sent-readings.md) has since ended the second value after a correction or a mask, and [MB3](bugs/bug-mb3-replaced-site-sends-second-pool.md) the need for a neighbor's answer at the start.
 - After the upgrade, the neighbors' correlations are measured on few rows. [The review](bugs/pools-review.md#the-cost-of-a-withheld-past) has the cost in error.
