@@ -13,5 +13,6 @@ After a correction of one detector, 15 of 18 times that were sent twice differed
 
 **Test.** tests/engine/test_sent_values.py. Three older tests changed one detector and expected a second value or the same pool. They now use `encode_unsent`, or turn the comparison off.
 
-**Open.** The live versions of the present interval are only in memory. If a member's recent reading changes across a restart or a failover within one interval, the new process sends one more live value for it.
-Saving them would add a write per chunk and minute to the step. Sending zeros until the next interval would cut a replay region's edges until its next reading. Neither was built. `test_restart_within_an_interval_gives_its_time_no_second_value` shows it.
+**Open.** The oldest day of the window has partly expired, so its digest cannot be compared, and a change in it still moves the profile of later times. A digest of its remaining hours, renewed with each seal,
+would shorten that gap from up to 24 hours to about 3, and not close it. Closing it needs a history that expires whole days. `test_correction_in_the_oldest_day_gives_no_time_a_second_value` shows it.
+A chunk whose groups change also forgets the live versions of that one interval.

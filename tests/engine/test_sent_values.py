@@ -28,11 +28,11 @@ def get_time(row):
 class Site(EngineDriver):
     """Site "a" sends two groups of 3 detectors. No gradient returns, so its encoder is constant."""
 
-    def __init__(self):
+    def __init__(self, history_days=7):
         self.manifest = create_manifest(
             {"a": 6, "b": 3},
             interval_s=INTERVAL_S,
-            history_days=7,
+            history_days=history_days,
             created_at=START_WALL - 100,
             replay=False,
         )
@@ -121,6 +121,18 @@ def test_change_of_one_detector_gives_no_time_a_second_value(kind, is_restarted)
     assert site.encode_live().all()
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="MB4: the partly expired day has no digest"
+)
+def test_correction_in_the_oldest_day_gives_no_time_a_second_value():
+    site = Site(history_days=3)
+    before = site.encode_past()
+    change_first_detector(site, "correction", slice(150, 250))
+    after = site.encode_past()
+    first, second = (np.array([item[time] for time in before]) for item in (before, after))
+    assert np.abs(second - first)[second.any(axis=2)].max() < 0.03
+
+
 def test_unchanged_readings_withhold_nothing_over_restarts_and_days():
     site = Site()
     for _ in range(3):
@@ -154,18 +166,19 @@ def test_live_time_gets_another_value_only_if_enough_members_change(changed_coun
     assert site.encode_time(row - 12) == site.encode_time(row - 13)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="MB4: the live versions of a time are not saved"
-)
 def test_restart_within_an_interval_gives_its_time_no_second_value():
     site = Site()
     site.advance_rows(1)
     before = site.encode_live()
-    site.run_steps()
+    site.restart()
+    assert np.array_equal(site.encode_live(), before)
     site.flows[site.row - 1, 0] *= 1.3
     site.start_engine(SavedState(Provenance.SAVED, site.engine.checkpoint))
     after = site.encode_live()
     assert np.abs(after - before)[after != 0].max() < 0.03
+    assert sorted(after[:, :2].any(axis=1)) == [False, True]
+    site.advance_rows(1)
+    assert site.encode_live().all()
 
 
 def test_time_that_was_sent_live_before_a_restart_is_not_sent_again():

@@ -121,13 +121,14 @@ class ChunkGatherer:
         live_weights, expectations = self._rules.compute_pooling(inputs, mean_counts, labels)
         features = packed[:, :ENCODER_FEATURE_COUNT].copy()
         if history and origins[0] == live_origin:
-            features[0] = self.sent_readings.select_live_features(
+            features[0], is_withheld = self.sent_readings.select_live_features(
                 (live_origin, quantity_index),
                 labels[0] * live_weights[0].any(axis=1),
                 packed[0, _RECENT_DIGEST].astype(np.int64),
                 features[0],
                 find_exposed,
             )
+            live_weights[0, is_withheld] = 0
         elif history:
             live_weights[origins > self.sent_readings.sealed_time] = 0
         return ChunkInputs(features, live_weights, expectations)

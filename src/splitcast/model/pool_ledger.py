@@ -22,7 +22,7 @@ from splitcast.schema.time_grid import DAY_S, HOUR_S
 # was never sent. Shorter ones follow failures sooner, and make the saved record larger and newer.
 LIVE_SPAN_S, PAST_SPAN_S = HOUR_S, DAY_S
 POOL_STATE_NAME = "pools"
-_DIGEST_PREFIX = "pools_digests."
+_DIGEST_PREFIX, _VERSION_PREFIX = "pools_digests.", "pools_versions."
 _CHUNK_PHASE_S = 420  # between the live spans of two chunks, so that one step saves few of them
 _TIME_BITS = 40
 _MAX_TIME = (1 << _TIME_BITS) - 1
@@ -175,6 +175,11 @@ class PoolLedger:
         self._digest_tables[f"{_DIGEST_PREFIX}{chunk_index}"] = freeze_array(table)
         self._replace_state()
 
+    def set_versions(self, chunk_index: int, versions: Integers) -> None:
+        """Like `set_digests`, for `list_live_versions`."""
+        self._digest_tables[f"{_VERSION_PREFIX}{chunk_index}"] = freeze_array(versions)
+        self._replace_state()
+
     def get_labels(self, chunk_index: int, quantity_index: int, origins: Integers) -> Integers:
         """Return [origin, column]."""
         column_keys = self._get_column_keys(chunk_index, quantity_index)
@@ -232,6 +237,10 @@ def get_last_withheld_origin(state: Mapping[str, Integers]) -> int:
 
 def list_digest_tables(state: Mapping[str, Integers]) -> list[Integers]:
     return [table for name, table in state.items() if name.startswith(_DIGEST_PREFIX)]
+
+
+def list_live_versions(state: Mapping[str, Integers]) -> list[Integers]:
+    return [table for name, table in state.items() if name.startswith(_VERSION_PREFIX)]
 
 
 def hash_name(name: str) -> int:

@@ -8,6 +8,7 @@ Two values of one pool and time would differ by those members alone. So one chun
 - For each later origin, in memory, the digests of each live version. A further version leaves only
   if it differs from each in no member, or in enough to hide each other. Training rows get live
   channels only once their time is sealed, which compares the versions with the readings of then.
+  The versions of the newest origin are also saved, since the next process may send it live too.
 """
 
 from collections.abc import Callable, Mapping, Sequence
@@ -47,6 +48,7 @@ class SentReadings:
     def __init__(self, chunk: ChunkLayout, index: int, ledger: PoolLedger) -> None:
         self._chunk, self._index, self._ledger = chunk, index, ledger
         self._hashes = np.array([*map(hash_name, chain(*chunk.groups))], np.int64)
+        self._key = int(np.bitwise_xor.reduce(self._hashes // np.arange(1, len(self._hashes) + 1)))
         self.load_table({})
 
     def load_table(self, columns: Mapping[int, Integers]) -> None:
@@ -64,12 +66,24 @@ class SentReadings:
         self._last_origin: int | None = None  # None while an earlier process may have sent more
         self._versions: dict[tuple[int, int], list[_LiveVersion]] = {}  # by origin and quantity
         self._features: dict[int, Floats] = {}  # by quantity, of each column's last live version
+        self._newest_origin = 0
+        self._newest_digests: list[Integers] = []  # of its versions; _UNKNOWN where none was sent
+        self._inherited_count = 0  # of the first of those, which an earlier process has sent
         self._compared_versions: list[object] = []  # of the source blocks
+
+    def load_versions(self, tables: Sequence[Integers]) -> None:
+        """Each of `tables` has a chunk's key, its newest origin and that origin's digests."""
+        for table in tables:
+            if table[0] == self._key:
+                self._newest_origin = int(table[1])
+                self._newest_digests = [*table[2:].reshape(-1, len(self._hashes))]
+                self._inherited_count = len(self._newest_digests)
+                self._ledger.set_versions(self._index, table)
 
     def adopt_versions(self, previous: "SentReadings") -> None:
         """`previous` is the record of a replaced model's chunk with the same groups."""
         self._last_origin, self._versions = previous._last_origin, previous._versions
-        self._features = previous._features
+        self._features, self._inherited_count = previous._features, previous._inherited_count
 
     def compare_readings(
         self, history: SiteHistory | History, origin: int, find_exposed: ExposureTest
@@ -112,21 +126,33 @@ class SentReadings:
         digests: Integers,
         features: Floats,
         find_exposed: ExposureTest,
-    ) -> Floats:
+    ) -> tuple[Floats, Booleans]:
         """Return `features` [row, column], or the last sent ones where they expose a member.
 
+        Also return the columns that must be zero, because an earlier process had those features.
         `key` is the origin and the index of the quantity. The other arguments are a `_LiveVersion`.
         """
+        if key[0] != self._newest_origin:
+            self._newest_origin, self._newest_digests, self._inherited_count = key[0], [], 0
         versions = self._versions.setdefault(key, [])
-        is_held = np.zeros(len(labels), np.bool_)
+        is_held, is_withheld = np.zeros((2, len(labels)), np.bool_)
         for version in versions:
             is_held |= find_exposed(version.labels, version.digests != digests)
-        is_new = (labels != 0) & ~is_held
+        for inherited in self._newest_digests[: self._inherited_count]:
+            is_withheld |= find_exposed(labels * (inherited != _UNKNOWN), inherited != digests)
+        is_new = (labels != 0) & ~is_held & ~is_withheld
         if is_new.any() and not (versions and _is_repetition(versions[-1], labels, digests)):
             versions.append(_LiveVersion(labels * is_new, digests))
+            self._save_version(np.where(is_new, digests, _UNKNOWN))
         previous = self._features.get(key[1], features)
         self._features[key[1]] = np.where(is_new, features, previous)
-        return np.where(is_held, previous, features)
+        return np.where(is_held, previous, features), is_withheld & ~is_held
+
+    def _save_version(self, digests: Integers) -> None:
+        if not any(np.array_equal(digests, item) for item in self._newest_digests):
+            self._newest_digests.append(digests)
+            table = np.concatenate([[self._key, self._newest_origin], *self._newest_digests])
+            self._ledger.set_versions(self._index, table)
 
     def _replace_table(
         self, history: SiteHistory | History, first_day: int, sealed_time: int

@@ -13,7 +13,7 @@ from splitcast.model.edge_layout import SLOT_COUNT
 from splitcast.model.encoder_inputs import ChunkGatherer, ChunkInputs
 from splitcast.model.network import CHANNEL_COUNT, CHANNEL_LIMIT, LIVE_CHANNEL_COUNT
 from splitcast.model.parameters import load_pretrained_weights, select_member
-from splitcast.model.pool_ledger import PoolLedger, list_digest_tables
+from splitcast.model.pool_ledger import PoolLedger, list_digest_tables, list_live_versions
 from splitcast.model.sent_readings import split_tables
 from splitcast.model.site_layout import SiteLayout
 from splitcast.protocol.messages import EMBEDDING_SIZE
@@ -58,9 +58,10 @@ class SplitNetwork:
 
     def load_sent_state(self, state: Mapping[str, Integers]) -> None:
         self.ledger.load_state(state)
-        columns = split_tables(list_digest_tables(state))
+        columns, versions = split_tables(list_digest_tables(state)), list_live_versions(state)
         for gatherer in self._gatherers:
             gatherer.sent_readings.load_table(columns)
+            gatherer.sent_readings.load_versions(versions)
 
     def adopt_live_versions(self, previous: "SplitNetwork") -> None:
         """Take over the unsaved record of each chunk that the replaced model also has."""

@@ -1,0 +1,38 @@
+# One value per pool and time
+
+## Problem
+[The pool ledger](pool-ledger.md) fixes a time's members, and not their readings. After a correction of one detector, the difference of a time's two training rows had a correlation of 0.88 with that
+detector's deviation ([MB4](bugs/bug-mb4-changed-readings-give-second-value.md)). A reading is an input of the next 21 hours, and through the profile of the same hours on every later day.
+
+## Design
+`model/sent_readings.py` detects a change of the screened readings by digests, and blocks the affected times in the ledger. It does not depend on the cause, so it covers posts, imports, deletions, undos,
+annotations, masks and changes while the site is stopped. Readings older than 1 to 2 hours have a saved digest per detector and day. Newer ones change all the time, so each live version is compared instead:
+a difference in `group_size` members hides each of them, which lets a late feed pass.
+
+| Alternative, not built | Why not |
+|---|---|
+| Save each time's sent values | About 480 MB at a hub with 150 neighbors, and the encoder could not train on them. |
+| Encode from a frozen copy of the readings | About 580 MB at that hub, and a corrected error would stay in the embeddings for the whole window. |
+| Withhold only the hours after the change | The profile channels of later days would still differ by that detector, and they are not rounded to levels. |
+| Ignore small changes | It needs the old hourly means, 19 MB at that hub, and a threshold that no attack has justified. |
+| Exempt a day on which all members changed | They may have changed at different times of it. |
+
+Two parts of the first version were replaced. It blocked all sent times when the origin went back, although unchanged readings give the same value. And it kept the live versions only in memory, so a restart allowed a second one.
+
+## Cost
+Backtests with and without the change: one seed, interleaved ownership, the first 30 days of METR-LA (speed, `low_count = 0`) and 25 of AMSTERDAM (flow), 1,500 initial updates, the middle span. Cells are the joint MAE at 15, 30 and 60 minutes.
+
+| Case | Without | With |
+|---|---|---|
+| METR-LA, `mature` | 2.726, 3.080, 3.437 | 2.726, 3.080, 3.437 |
+| METR-LA, `corrupt` | 3.008, 3.323, 3.637 | 3.009, 3.324, 3.637 |
+| AMSTERDAM, `faulty` | 5.998, 6.137, 6.292 | 5.998, 6.137, 6.292 |
+
+These feeds correct nothing, so the table has only the cost of masks, late feeds and the unsealed hours. In an hourly replay of 10 days at 48 detectors of each of PEMS04, METR-LA, AMSTERDAM and LUZERN, screening changed no sealed reading.
+Neither did a reload with the screening file. A reload without that file changed those of 1 to 14 of the 48.
+
+**The worst case was not measured again.** A source that revises old readings of most detectors every day leaves its neighbors about a day to train on. [The review of the pools](bugs/pools-review.md#the-cost-of-a-withheld-past) measured that:
+joint training then lowers the error by 0.0% instead of 0.8% on METR-LA, and by 0.6% instead of 1.7% on AMSTERDAM. A hub that corrects a 20-day-old reading of a random detector every minute should lose most of its past beyond a few days.
+
+At 50 detectors with minutes of flow and speed, the comparison takes 0.4 ms of CPU time per new minute, 1.7 ms at most at an hourly seal, and 3 ms at the start, on a busy machine. The digests add 12 KB to the model state.
+A hub was not measured; both figures grow with the blocks that have sent detectors.
