@@ -11,7 +11,6 @@ import psutil
 from splitcast.cluster.inventory import build_inventory
 from tests.support.cluster import create_two_site_region, get_json, run_command, wait_until
 from tests.support.replicas import (
-    confirm_reading,
     export_readings,
     get_status,
     run_site,
@@ -82,12 +81,16 @@ def test_new_worker_of_a_replica_generates_no_machine_code(tmp_path, monkeypatch
     """Its server would take the wait for LLVM's process for a hang."""
     monkeypatch.setenv("XDG_CACHE_HOME", str(cache_directory := tmp_path / "cache"))
     with run_site(tmp_path, 3) as site:
-        _, (follower, _) = wait_for_roles(site.replicas)
+        trainer, _ = wait_for_roles(site.replicas)
+        incarnation = get_status(trainer)["incarnation"]
         shutil.rmtree(cache_directory)
-        children = psutil.Process(site.get_pid(follower)).children()
-        worker = next(child for child in children if "worker" in " ".join(child.cmdline()))
-        shutil.rmtree(Path(follower.directory, "state/history"), ignore_errors=True)
-        worker.kill()
-        wait_until(lambda: not worker.is_running() and get_status(follower))
-        confirm_reading(follower, 501)
+        for replica in site.replicas:
+            children = psutil.Process(site.get_pid(replica)).children()
+            next(child for child in children if "worker" in " ".join(child.cmdline())).kill()
+
+        def has_new_forecast():
+            status = get_status(trainer)
+            return status.get("mode") == "joint" and status["incarnation"] != incarnation
+
+        wait_until(has_new_forecast)
     assert not list(cache_directory.rglob("loops-*"))

@@ -128,7 +128,7 @@ def test_query_at_a_follower_has_what_it_has_only_just_applied(site):
 
 
 def test_trainer_loads_a_followers_post_without_the_maintenance_delay(tmp_path, monkeypatch):
-    patch = "from splitcast.site import maintenance\nmaintenance.MIN_PERIOD_S = 3600\n"
+    patch = "from splitcast.worker import maintenance\nmaintenance.MIN_PERIOD_S = 3600\n"
     (tmp_path / "sitecustomize.py").write_text(patch)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
     with run_site(tmp_path, 2, age_s=14_400) as site:

@@ -58,6 +58,17 @@ def test_no_forecast_lacks_a_block_after_an_edit_of_the_model_settings(driver):
     assert site_engine.serving_publisher is site_engine.publisher
 
 
+def test_site_that_grows_large_gets_the_schedule_of_a_large_site(monkeypatch):
+    monkeypatch.setattr(publisher, "MAX_REFRESHED_BLOCK_COUNT", BLOCK_LIMIT)
+    driver = EngineDriver().start_serving()
+    site_engine, keys, step = driver.engine, driver.history.detector_ids, driver.step
+    history = SiteHistory(site_engine.parameters, keys, partition=[(key,) for key in keys])
+    site_engine.reconfigure(driver.manifest, history, site_engine.options, driver.now)
+    assert (site_engine.exchange.phase, site_engine.shedder.allowance_count) == (0, 0)
+    driver.run_steps(5)
+    assert driver.step > step
+
+
 def test_post_of_all_blocks_is_spread_over_renewals_and_only_then_tagged(driver, read_origins):
     before, step = driver.get_forecast(), driver.step
     driver.add_readings(START_WALL - 600, START_WALL)

@@ -211,6 +211,8 @@ class Engine:
         )
         known = self.publisher.replay_origins
         publisher.replay_origins.restore_origins(known.origins, known.removal_count, self.neighbors)
+        if publisher.is_large and not self.publisher.is_large:
+            self.exchange.phase, self.shedder = 0.0, UpdateShedder(is_large_site=True)
         self.publisher = self.exchange.receiver.publisher = publisher
         served, self._has_new_model = self.serving_publisher.snapshot, True
         # The next step may be far away.
