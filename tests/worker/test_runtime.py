@@ -4,6 +4,7 @@ import json
 import logging
 import shutil
 import threading
+import time
 import weakref
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
@@ -30,6 +31,7 @@ from splitcast.worker import history_queue
 from splitcast.worker.history_loader import HistoryLoader
 from splitcast.worker.history_reader import compare_span
 from splitcast.worker.monitors.neighbor_problems import list_neighbor_problems
+from splitcast.worker.runtime import SiteRuntime
 from splitcast.worker.worker import Worker
 from splitcast.worker.worker_backend import WorkerBackend
 from tests.support.api import encode_post
@@ -380,6 +382,18 @@ def test_reverted_change_of_the_links_leaves_the_screening_as_it_was(tmp_path):
         assert np.array_equal(block.nearby, nearby)
         runtime.reconfigure(changed)
         assert not np.array_equal(block.nearby, nearby)
+
+
+@pytest.mark.parametrize(
+    ("served_reading", "is_unfinished", "is_paused"),
+    [(60, False, True), (120, True, True), (120, False, False), (None, False, False)],
+)
+def test_bulk_work_pauses_until_a_new_interval_is_served(served_reading, is_unfinished, is_paused):
+    history = MagicMock(complete_timestamp=120, has_unfinished_interval=is_unfinished)
+    loader = MagicMock(history=history, has_few_blocks=False)
+    with patch("splitcast.worker.runtime.pause_thread", side_effect=time.sleep) as pause_thread:
+        SiteRuntime.yield_to_live_readings(MagicMock(loader=loader, served_reading=served_reading))
+    assert pause_thread.called == is_paused
 
 
 def test_election_frees_the_previous_engine(tmp_path):

@@ -142,6 +142,7 @@ def backend(site, tmp_path):
     runtime = MagicMock(
         loader=loader,
         writing_thread_ids=set(),
+        served_reading=None,
     )
     backend = WorkerBackend(configuration, MagicMock(), runtime, site.store)
     backend.writer = MagicMock(apply_operation=site.store.apply_operation)

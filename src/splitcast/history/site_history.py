@@ -89,6 +89,11 @@ class SiteHistory:
         limits = [item for item in (limit, self._timestamp_limit) if item is not None]
         return min([timestamp or 0, *limits]) or None
 
+    @property
+    def has_unfinished_interval(self) -> bool:
+        """Whether `group_writes` has given a new interval to only some of the blocks so far."""
+        return (start := self._write_start) is not None and start[1] != self.latest_timestamp
+
     def limit_timestamp(self, limit: int | None) -> None:
         """Keep `complete_timestamp` at most at `limit`, since some blocks await later readings."""
         if limit != self._timestamp_limit:

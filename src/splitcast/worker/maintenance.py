@@ -104,7 +104,7 @@ class Maintenance:
                 loader.queue_event.wait()
             version = loader.history.version
             with self._report_failure("screening"):
-                loader.queue.run_pieces()
+                loader.queue.run_pieces(self._runtime.yield_to_live_readings)
                 loader.delete_unused_files()
             if loader.history.version != version:
                 self._pass_event.set()

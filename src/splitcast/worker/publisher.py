@@ -77,6 +77,7 @@ class RecordPublisher:
         self._writer.advance_publication(publication)
         if prepared:  # a step can be longer than an interval, so each publication is a candidate
             runtime.detector_flags = prepared.forecast.detector_flags
+            runtime.served_reading = prepared.forecast.latest_reading
             runtime.record_forecast(
                 lambda: prepared.forecast, lambda: publisher.get_fallback_forecast(prepared)
             )

@@ -3,6 +3,7 @@
 import dataclasses
 import gc
 import logging
+import math
 import socket
 import threading
 import time
@@ -30,12 +31,14 @@ from splitcast.storage.steps.reserve import release_space, reserve_space
 from splitcast.system.clocks import read_instant, read_monotonic
 from splitcast.system.foreground import leave_foreground, run_in_foreground, take_turn
 from splitcast.system.priority import CpuWaitClock
+from splitcast.system.threads import pause_thread
 from splitcast.transport.network import PeerNetwork, open_listener
 from splitcast.worker.fencing import create_incarnation
 from splitcast.worker.history_loader import PreparedHistory, create_history_loader
 
 # At the end of each interval. It must contain a publication, of which there is one per second.
 MIN_RECORDING_WINDOW_S = 3.0
+MAX_YIELD_S, YIELD_POLL_PERIOD_S = 0.75, 0.05
 
 logger = logging.getLogger(__name__)
 
@@ -95,6 +98,7 @@ class SiteRuntime:
         self.loader.start_reading_files()  # which mostly needs no GIL, unlike the engine's start
         self._has_replaced_engine = False  # that `free_replaced_engine` has not freed
         self.detector_flags: dict[str, list[str]] = {}  # of a recently served forecast
+        self.served_reading: int | None = None  # the `latest_reading` of the last publication
         self.writing_thread_ids: set[int] = set()  # which are storing or loading readings
         self.commit_cpu_wait_s = 0.0  # the part of the commits' time that is not the disk's
         self._cpu_wait = CpuWaitClock()
@@ -190,6 +194,19 @@ class SiteRuntime:
             if edge_digest != engine.exchange.get_edge_digest():
                 network.machine.close_connections(list(network.edges), read_instant())
             network.reconfigure(configuration)
+
+    def yield_to_live_readings(self) -> None:
+        """Pause bulk work briefly while a large site screens or forecasts a new interval.
+
+        That takes seconds of the GIL, and several times as long beside other threads.
+        """
+        loader, deadline = self.loader, read_monotonic() + MAX_YIELD_S
+        while self.network and not loader.has_few_blocks and read_monotonic() < deadline:
+            history = loader.history
+            is_unserved = (self.served_reading or math.inf) < (history.complete_timestamp or 0)
+            if not (is_unserved or history.has_unfinished_interval):
+                return
+            pause_thread(YIELD_POLL_PERIOD_S)
 
     def get_forecast(self) -> Forecast | None:
         publisher = self.engine.serving_publisher

@@ -28,6 +28,7 @@ from splitcast.system.tuning import SwitchInterval
 from splitcast.worker.command_writer import CommandWriter, LocalCommandWriter
 from splitcast.worker.endpoints.routes import answer_worker_request
 from splitcast.worker.group_commit import GroupCommitter
+from splitcast.worker.history_follower import MAX_LIVE_AGE_S
 from splitcast.worker.monitors.screening_monitor import ScreeningMonitor
 from splitcast.worker.period_guard import PeriodGuard
 from splitcast.worker.post_reporter import PostReporter
@@ -139,6 +140,10 @@ class WorkerBackend:
     def apply_operation(self, operation: Operation) -> OperationResult:
         """Every change that this process makes to the reading store passes through here."""
         operation = self._add_aliases(operation)
+        if isinstance(operation, StoreReadings) and len(times := operation.block.timestamps):
+            age_s = (self._runtime.served_reading or 0) - times.item(-1)
+            if age_s > MAX_LIVE_AGE_S:
+                self._runtime.yield_to_live_readings()
         self._runtime.writing_thread_ids.add(thread_id := threading.get_ident())
         try:
             result = None if self.role else self._committer.apply_operation(operation)
