@@ -1,6 +1,6 @@
 # LS1: an import delays a large site's origin, links and detectors
 
-State: partly fixed
+State: fixed
 
 Found by `benchmarks.large_site` at 20,000 detectors ([post-bursts.md](../post-bursts.md)), and examined by a model.
 
@@ -27,9 +27,9 @@ The load average was 33 to 64. The runs of 20,000 alternated on one region, so t
 The last run's failed probe during the import had a current origin, and its forecast had moved by only 2 of 40. So it may not have been a delay; that was not examined.
 4e66b3e4 was not run at 20,000 detectors. It has the same comparisons without pauses, so **whether this was a regression is unknown.**
 
-**Still open.** The pass holds `changes` for 50 s, or for over 100 s in the last run, and the pauses can prolong it. A new loader, and a post that finds its block locked, wait for it.
+**What remained,** until [the history's queue](../history-queue.md) replaced that pass and its lock. The pass held `changes` for 50 s, or for over 100 s in the last run, and the pauses can prolong it. A new loader, and a post that finds its block locked, wait for it.
 After 60% of its time in pauses, it competes with a step thread that has no idle time, which is probably why the last run's origins were late.
 A child process could compare and screen an import, as it does for a new block. Larger spans would also need fewer NumPy calls. Neither was tried.
 
 **Tests.** `test_comparison_of_chunks_with_many_blocks_pauses_for_a_step`, `test_thread_without_a_turn_pauses_for_one_that_has_a_turn` and `test_new_history_takes_no_turn_while_it_waits_for_a_pass_of_the_loader`.
-`test_new_detector_does_not_wait_for_the_comparison_of_an_import` is expected to fail.
+`test_new_detector_does_not_wait_for_the_comparison_of_an_import` passes with the queue. The runs above were not repeated with it.

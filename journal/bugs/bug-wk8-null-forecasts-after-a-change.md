@@ -1,0 +1,13 @@
+# WK8: An edit of settings, a restart or a failover serves `null`
+
+State: fixed
+
+Found by the independent tester `blocks`, a model. Up to 3,100 of 4,000 detectors were `null` after an edit, and all 3,000 after a restart.
+
+**Cause.** A new model published after its first 6 blocks. A start used no file that differed from the store in over 200 chunks. A successor waited only 12 s for its history.
+
+**Fix.** A new model's first step waits for all loaded blocks, like a new engine's. A start loads every valid file, and queues its differences. A worker or trainer that has inherited a forecast keeps it until all blocks are loaded. A start without any earlier forecast and without valid files still serves `null` with `warming_up`, since the alternative is 503 for all blocks.
+
+**Cost.** A large site makes no step for a few seconds after such an edit. An inherited forecast can stay for the minutes of a build. After a restart, a correction that a file lacks is missing until the queue has screened it again.
+
+**Test.** tests/engine/test_large_changes.py: `test_no_forecast_lacks_a_block_after_an_edit_of_the_model_settings`; tests/worker/test_publisher.py: `test_new_worker_keeps_the_last_forecast_until_all_blocks_are_loaded`; tests/worker/test_history_queue.py: `test_start_loads_every_file_after_a_long_import_for_one_detector`. The script is `blocks/settings_edit_serves_nulls.py`.
