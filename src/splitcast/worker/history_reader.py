@@ -95,7 +95,7 @@ class SpanReader:
             chunk = resolve_aliases(chunk, self._aliases)
             self._source_ids = chunk.detector_ids
             columns = dict(zip(chunk.detector_ids, range(len(chunk.detector_ids)), strict=True))
-            self._sources = np.array([columns.get(key, -1) for key in self._keys])
+            self._sources = np.array([columns.get(key, -1) for key in self._keys], np.intp)
         values = {x: select_columns(y, self._sources, np.nan) for x, y in chunk.values.items()}
         return ReadingBlock(chunk.timestamps.copy(), (), values)
 
