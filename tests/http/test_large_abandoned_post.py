@@ -4,13 +4,10 @@ import socket
 import time
 from unittest.mock import Mock
 
-import pytest
-
 from splitcast.system.clocks import read_monotonic
 from tests.support.api import encode_post, encode_request
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="QD8: it is dated by its last data")
 def test_post_that_was_abandoned_in_an_undetected_pause_precedes_later_posts(
     start_api, monkeypatch
 ):

@@ -79,9 +79,7 @@ def test_route_without_readings_is_open_after_its_closure(api):
     assert get_route(api, region)["closed"] == [False] * 3
 
 
-@pytest.mark.parametrize(
-    "delay_s", [0, pytest.param(300, marks=mark_open_bug("QD4: its open share is NaN"))]
-)
+@pytest.mark.parametrize("delay_s", [0, 300])
 def test_route_without_readings_is_closed_by_a_closure_of_most_of_an_interval(api, delay_s):
     remove_readings(site := (region := Region(interval_s=HOUR_S)).site)
     site.declare("closure", slice(3, 4), site.now + delay_s, site.now + 2 * HOUR_S)

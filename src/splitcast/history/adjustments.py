@@ -119,9 +119,8 @@ def adjust_forecasts(
         lows, highs = _compute_bounds(outcomes[:, :, None], noise, target)
         lower = np.where(is_doubted, np.fmin(lower, lows[0], dtype=np.float32), lower)
         upper = np.where(is_doubted, np.fmax(upper, highs[1], dtype=np.float32), upper)
-    is_closed = np.zeros(values.shape, np.bool_)
+    is_closed = np.zeros(values.shape, np.bool_) | health.is_label_closed
     if (shares := health.open_shares) is not None:
-        is_closed |= shares < 1
         speed_factors = np.where(shares > 0, np.float32(1), np.float32(np.nan))
         shares = speed_factors if target == "speed" else shares
         values, upper = values * shares, upper * shares

@@ -141,6 +141,10 @@ class FeedHealth:
             self.is_doubted |= newest == Cause.IMPROBABLE
             self._flags["undecided"] |= self.is_doubted
         self.is_closed: Booleans = is_closed  # [D] by the readings, and without a declaration
+        # [D, 1 or 3] The road is closed for any part of the label, even if it has no readings.
+        self.is_label_closed: Booleans = is_closed[:, None]
+        if self.open_shares is not None:
+            self.is_label_closed = self.is_label_closed | (self.open_shares < 1)
         is_restricted = is_closed | self.may_be_closed | self._flags["no_readings"]
         if is_restricted.any() or self.open_shares is not None:
             shares = np.where(self._flags["no_readings"], np.float32(np.nan), ~is_closed)[:, None]

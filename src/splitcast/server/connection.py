@@ -40,6 +40,7 @@ from splitcast.server.head_cache import Head, LimitedHead
 from splitcast.server.router import Router
 from splitcast.system.clocks import read_monotonic
 
+MAX_BUFFERED_BODY_BYTES = 32 * 1024  # that the kernel accepts while this process is paused
 MAX_OPERATIONS_PER_CALLBACK = 32  # parser calls and responses before other connections run
 
 
@@ -292,6 +293,9 @@ class HttpConnection(asyncio.Protocol):
         self._update_wait_start_time()
         self._record_timeout()
         request.has_waited |= self._has_timed_out
+        # The end of a large body arrives only once this process reads, so its age proves nothing.
+        is_large = len(request.body or b"") > MAX_BUFFERED_BODY_BYTES
+        request.has_waited |= is_large and self._router.stalls.has_other_servers()
         # Posts take effect in the order of `arrival_time`, so it must not include a pause of this
         # process. It must not precede the real arrival either, which follows any earlier response.
         kernel_time = self._wait_start_time + INPUT_AGE_RESOLUTION_S
