@@ -240,12 +240,11 @@ def test_chart_draws_no_line_across_times_without_values(api, page):
     site.recorder.close_store()
     api.backend.status.origin = origin = ORIGIN + 150 * 60
     api.backend.forecast = replace(api.backend.forecast, origin=origin)
-    page.goto(f"{url}#token={OPERATOR_TOKEN}")
-    expect(page.locator(".u-over")).to_be_attached()
-    page.evaluate("""() => {
+    page.add_init_script("""addEventListener("DOMContentLoaded", () => {
         const { join } = uPlot;
         uPlot.join = (...tables) => (window.chartData = join(...tables));
-    }""")
+    })""")
+    page.goto(f"{url}#token={OPERATOR_TOKEN}")
     # uPlot interrupts a line at null, and continues it across undefined.
     count_drawn_times = """([column, start, end]) => window.chartData?.[0].filter(
         (time, index) => time > start && time < end && chartData[column][index] !== null).length"""
