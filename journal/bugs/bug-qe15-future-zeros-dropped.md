@@ -1,6 +1,6 @@
 # QE15: The zeros of a feed whose clock is ahead are dropped
 
-State: open
+State: fixed
 
 Found by the independent tester `pulls`, a model, in the fix of QE6. A message with two future parts of 0 was acknowledged and lost.
 
@@ -12,4 +12,5 @@ Found by the independent tester `pulls`, a model, in the fix of QE6. A message w
 
 **Test.** tests/sources/test_directory_and_mqtt_sources.py: `test_future_zeros_of_a_feed_that_is_ahead_are_stored`.
 
-**Still open.** When the clock reaches the first part, that part is a past reading, so the second counts as padding. tests/sources/test_early_zero_parts.py shows it.
+**Second fix.** When the clock reached the first part, that part was a past reading, so the second counted as padding. Past readings now count only at the first read, and only if the zeros reach over
+3 minutes ahead. So padding in a table's last 3 minutes is stored, unless the table is replaced. tests/sources/test_early_zero_parts.py failed without it.

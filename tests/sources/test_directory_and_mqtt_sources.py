@@ -115,7 +115,7 @@ def test_older_file_replaces_no_value_that_a_newer_one_has_repeated(site, tmp_pa
 
 def test_zeros_that_fill_the_rest_of_a_file_are_not_stored_later(site, tmp_path, wall_clock):
     (directory := tmp_path / "in").mkdir()
-    write_file(directory, "day.csv", format_csv(5) + f"{START + 60},a,0\n", 0)
+    write_file(directory, "day.csv", format_csv(5) + f"{START + 300},a,0\n", 0)
     wall_clock.now = START + 59
     site.start_source(directory=str(directory))
     read_all_files(site)
@@ -126,13 +126,13 @@ def test_zeros_that_fill_the_rest_of_a_file_are_not_stored_later(site, tmp_path,
 
 def test_future_zeros_of_a_feed_that_is_ahead_are_stored(site, tmp_path, wall_clock):
     (directory := tmp_path / "in").mkdir()
-    write_file(directory, "a.csv", format_csv(0) + f"{START + 60},a,0\n", 0)
+    write_file(directory, "a.csv", format_csv(0) + f"{START + 300},a,0\n", 0)
     wall_clock.now = START - 1
     site.start_source(directory=str(directory))
     read_all_files(site)
-    wall_clock.now += 600
-    read_all_files(site)
-    assert site.get_flows() == {(0, "a"): 0, (1, "a"): 0}
+    for wall_clock.now in (START, START + 600):
+        read_all_files(site)
+    assert site.get_flows() == {(0, "a"): 0, (5, "a"): 0}
 
 
 def test_older_file_replaces_no_value_that_a_rewritten_one_has_repeated(site, tmp_path):

@@ -1,16 +1,11 @@
 """A message that waits for the clock is stored whole, although the clock passes its rows singly."""
 
-import pytest
-
 from tests.sources.test_http_source import create_mapping
 from tests.support.feed_servers import needs_mosquitto, run_broker
 from tests.support.readings import START
 
 
 @needs_mosquitto
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="QE15: a zero after an accepted row is padding"
-)
 def test_both_early_parts_of_an_empty_minute_are_stored(site, tmp_path, wall_clock):
     wall_clock.now = START - 60
     with run_broker(tmp_path) as broker:

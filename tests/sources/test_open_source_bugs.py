@@ -44,7 +44,7 @@ def test_reply_that_omits_a_lane_gives_no_partial_sum(site):
 )
 def test_restart_does_not_store_the_zeros_that_filled_a_file(site, tmp_path, wall_clock):
     (directory := tmp_path / "in").mkdir()
-    write_file(directory, "day.csv", format_csv(5) + f"{START + 60},a,0\n{START + 120},a,0\n", -59)
+    write_file(directory, "day.csv", format_csv(5) + f"{START + 60},a,0\n{START + 300},a,0\n", -59)
     for wall_clock.now in (START + 59, START + 600):
         site.start_source(directory=str(directory))
         read_all_files(site)

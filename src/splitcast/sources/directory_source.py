@@ -48,6 +48,7 @@ class DirectoryPuller:
         self._scan_count, self._caught_up_time = 0, time.monotonic()
         self._read_duration_s = WRITE_DURATION_S  # of the last readable file
         self._uninspected: list[FileVersion] = []  # which may be site tables
+        self._released_files: set[FileVersion] = set()  # which are queued after a wait
         self._waits: dict[FileVersion, Wait] = {}
         # By code, and then by file in the order of their monotonic retry times
         self._failures: defaultdict[str, dict[FileVersion, tuple[float, SourceError]]] = (
@@ -113,6 +114,7 @@ class DirectoryPuller:
         for file, wait in list(self._waits.items()):
             if self._reader.has_wait_ended(wait):
                 del self._waits[file]
+                self._released_files.add(file)
                 heapq.heappush(self._queue, (_Priority.BACKLOG, 0, file.modification_time, file))
         if self._queue:
             return
@@ -141,6 +143,7 @@ class DirectoryPuller:
     def _read_file(self, file: FileVersion) -> Poll:
         source_time, name = self._index.source_times[file], format_file_name(file.name)
         poll = Poll(source_time=source_time, records_repetitions=True, has_backlog=True)
+        is_retry = file in self._released_files
         self._forget_file(file)
         start_cpu_s = time.process_time()
         try:
@@ -157,7 +160,7 @@ class DirectoryPuller:
             )
         except SourceError as error:
             self._record_failure(file, error)
-        if wait := self._reader.find_wait(poll.results):
+        if wait := self._reader.find_wait(poll.results, is_retry):
             self._waits[file] = wait
         poll.errors = self._list_errors()
         return poll
@@ -171,6 +174,7 @@ class DirectoryPuller:
 
     def _forget_file(self, file: FileVersion) -> None:
         self._waits.pop(file, None)
+        self._released_files.discard(file)
         for failures in self._failures.values():
             failures.pop(file, None)
 

@@ -88,15 +88,18 @@ class DocumentReader:
             return bool(self.task.source.lane_column)
         return bool(mapping.lane) or any(item.where for item in mapping.get_quantities().values())
 
-    def find_wait(self, results: list[ParsedReadings]) -> Wait | None:
+    def find_wait(self, results: list[ParsedReadings], is_retry: bool = False) -> Wait | None:
         """Return None if the input is finished: each row is accepted, or can never become valid.
 
         A row of an unknown detector is finished, since the source restarts with a new detector.
+        With `is_retry`, the accepted rows may be earlier ones of those that have waited.
         """
-        valid_time = min(
-            (item.findings.future_rows.get_valid_time(item.accepted_count > 0) for item in results),
-            default=math.inf,
-        )
+        now, valid_time = time.time(), math.inf
+        for item in results:
+            follows_readings = item.accepted_count > 0 and not is_retry
+            valid_time = min(
+                valid_time, item.findings.future_rows.get_valid_time(follows_readings, now)
+            )
         if any(item.findings.unmatched_records for item in results):
             self.needs_table = True
             return Wait(valid_time, self.sites.change_count)

@@ -121,7 +121,7 @@ class HeldDocuments:
             self._drop_entry(name, poll)
             return
         poll.records_repetitions = True
-        entry.wait = reader.find_wait(poll.results)
+        entry.wait = reader.find_wait(poll.results, is_retry=True)
         if entry.wait is None:
             self._remove_entry(name)
             poll.deleted_names.append(name)

@@ -12,6 +12,7 @@ from splitcast.ingest.samples.timestamps import format_timestamp
 from splitcast.schema.quantities import Quantity
 from splitcast.schema.readings import ReadingBlock
 
+MAX_CLOCK_SKEW_S = 180  # by which a feed's measurements may be ahead of the site's clock
 MAX_EMPTY_FUTURE_S = 900  # of future rows without traffic that may still be measurements
 MAX_EXAMPLES_PER_CAUSE = 100
 REJECTED = -1  # period_s of a rejected sample that is kept because it shows the spacing of the rows
@@ -86,8 +87,9 @@ class FutureRows:
             values = np.where(np.isnan(samples["flow"]), others, samples["flow"])
             self.has_traffic |= bool((values > 0).any())
 
-    def get_valid_time(self, follows_readings: bool) -> float:
+    def get_valid_time(self, follows_readings: bool, now: float) -> float:
         """Return when the first can be stored, or inf if they only fill the rest of a table."""
+        follows_readings &= self.last_time > now + MAX_CLOCK_SKEW_S
         is_long = self.last_time - self.first_time > MAX_EMPTY_FUTURE_S
         is_padding = (follows_readings or is_long) and not self.has_traffic
         return np.inf if is_padding else self.first_time
