@@ -233,8 +233,8 @@ def test_text_colors_have_enough_contrast():
 def test_chart_draws_no_line_across_times_without_values(api, page):
     """Readings go on during the gap of the forecasts, and forecasts during that of the readings."""
     url, site = prepare_site(api), ArchivingSite(api.backend.configuration, api.backend.history)
-    site.add_readings(ORIGIN, np.full(90, 18))
-    site.add_readings(ORIGIN + 140 * 60, np.full(10, 18))
+    site.add_readings(ORIGIN, np.tile([17, 19, 18, 16, 20], 18))
+    site.add_readings(ORIGIN + 140 * 60, np.tile([17, 19, 18, 16, 20], 2))
     for minute in range(60, 150):
         site.record_forecast(ORIGIN + 60 * minute, 40, write=minute == 149)
     site.recorder.close_store()
