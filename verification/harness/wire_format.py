@@ -13,6 +13,7 @@ WIRE_VERSION = 6
 # incarnation, saved step and its wall time.
 HELLO = struct.Struct("<BBBBI16x40x32x")
 MAX_SLOT_COUNT = 16
+KNOWN_FEATURES = 0b11  # a second live row, and ages by the exact step period, which adds no field
 BATCH_SIZE = 2
 # Four times; the receiver's incarnation and step; the origin's distance and count of removals; the
 # justified time in days; four flags.
@@ -52,7 +53,7 @@ class RecordParser:
         if len(plaintext) < HELLO.size:
             raise StreamError(f"plaintext has {len(plaintext)} bytes, expected a Hello")
         *fields, slot_count, features = HELLO.unpack_from(plaintext)
-        is_valid = 1 <= slot_count <= MAX_SLOT_COUNT and features <= 1
+        is_valid = 1 <= slot_count <= MAX_SLOT_COUNT and not features & ~KNOWN_FEATURES
         if fields != [WIRE_VERSION, WIRE_VERSION, HELLO.size] or not is_valid:
             raise StreamError(f"Hello begins with {plaintext[:8].hex()}")
         self._slot_count = slot_count

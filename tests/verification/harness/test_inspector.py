@@ -13,7 +13,8 @@ from tests.support.frames import GRADIENT, LIVE, RENEWAL, TRAINING, create_frame
 from verification.harness.inspector import ACK, SYN, PacketInspector
 from verification.harness.markers import MARKER_FLOWS
 from verification.harness.network import FIRST_SITE_ADDRESS
-from verification.harness.tls_stream import KeyLog
+from verification.harness.tls_stream import KeyLog, StreamError
+from verification.harness.wire_format import RecordParser
 from verification.region import Region, Site
 
 
@@ -124,3 +125,9 @@ def test_connection_attempt_to_a_non_neighbor_is_a_violation(session):
     assert list_violations(inspector, [client.build_packet(b"", SYN)]) == [
         "a: packet of IP protocol 6 to c at 1.000"
     ]
+
+
+@pytest.mark.parametrize("features", [4, 1 << 31])
+def test_hello_with_an_unknown_feature_is_refused(features):
+    with pytest.raises(StreamError, match="Hello begins"):
+        RecordParser().validate_plaintext(encode_hello(Hello(0, features=features)))
