@@ -41,9 +41,9 @@ A further load posted one interval of all 36,000 detectors each minute, beside a
 
 | Version | From the reply to `latest_reading`, s | Updates | Posts of the backfill per second |
 |---|---|---|---|
-| No backfill | 2.6, 3.6 | 101 of 101 | |
-| The queue | 7.5, 10.7, both after a longer gap of the feed | 100 of 100 | 7 |
-| With a cheaper check of the posts' period | 15.6, after a gap too | 100 of 100 | 16 |
+| No backfill | 2.6 after a gap of the feed, 3.6 | 101 of 101 | |
+| The queue | 7.5 after a gap of the feed, 10.7 | 100 of 100 | 7 |
+| With a cheaper check of the posts' period | 15.6 after a gap of the feed | 100 of 100 | 16 |
 | Also pausing posts and pieces for a new interval | 3.9, 4.5 | 151 of 151 | 15 |
 
 Making the posts cheaper did not help the live readings: the clients sent more of them. Only the pause did.

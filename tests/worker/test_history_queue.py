@@ -251,7 +251,8 @@ def test_stopped_builder_is_replaced(store, monkeypatch):
     site.check_history()
 
 
-def test_undo_that_is_followed_in_parts_screens_the_day_on_which_a_fault_began(store):
+@pytest.mark.parametrize("has_live_feed", [False, True])
+def test_undo_that_is_followed_in_parts_keeps_a_lasting_fault_masked(store, has_live_feed):
     site = Site(store, day_count=3, history_days=2)
     for rows in (range(day * DAY_ROWS, (day + 1) * DAY_ROWS) for day in range(3, 9)):
         site.post_readings(rows, "a", factor=40)
@@ -267,10 +268,14 @@ def test_undo_that_is_followed_in_parts_screens_the_day_on_which_a_fault_began(s
         result = store.apply_operation(operation)
         if (site.loader.history.latest_timestamp or 0) == 0:
             site.follow_store()
+        if has_live_feed:
+            site.post_readings([site.row_count], "a", factor=40)
+            site.post_readings([site.row_count - 1], DETECTOR_IDS[1:])
+            site.follow_store()
         return result
 
     run_operations(apply_and_follow, ChangePlanner(store, 1).plan_reversal(change, True))
-    assert site.loader.history.latest_timestamp < get_time(4 * DAY_ROWS)
+    assert has_live_feed or site.loader.history.latest_timestamp < get_time(4 * DAY_ROWS)
     site.follow_store()
     assert site.loader.history.get_detector_flags(get_time(site.row_count))["implausible"] == ["a"]
 
