@@ -5,9 +5,9 @@ import random
 import signal
 import threading
 import time
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from datetime import UTC, datetime
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import numpy as np
 import pytest
@@ -180,6 +180,16 @@ def test_complete_timestamp_waits_until_every_block_has_a_backlog(store, is_post
     site.check_history()
 
 
+def test_live_post_does_not_move_the_complete_timestamp_past_a_queued_backlog(store):
+    site = Site(store)
+    history, before = site.loader.history, site.loader.history.complete_timestamp
+    for rows in (range(site.row_count, site.row_count + 200), [site.row_count + 200]):
+        site.post_readings(rows)
+        assert site.loader.load_recent_writes() and history.complete_timestamp == before
+    site.follow_store()
+    assert history.complete_timestamp == get_time(site.row_count - 1)
+
+
 def test_only_a_recent_annotation_is_screened_by_the_thread_that_declares_it(store):
     site = Site(store)
     loader, row = site.loader, site.row_count
@@ -303,3 +313,63 @@ def test_query_waits_only_for_a_queued_change_of_its_own_block_and_times(store):
     assert site.loader.wait_for_block(block, range(get_time(900), get_time(910)), 0)
     with run_background_threads(site.loader):
         assert site.loader.wait_for_block(block, times, 60)
+
+
+def test_exclusion_that_is_declared_during_a_build_takes_effect(store, monkeypatch):
+    site, build_blocks = Site(store), history_queue.build_blocks
+    annotations = [create_annotation("unknown_period", ("a",), range(300, 400))]
+
+    def build_and_declare(*arguments):
+        for result in build_blocks(*arguments):
+            site.loader.declare_annotations(annotations)
+            yield result
+
+    monkeypatch.setattr(history_queue, "build_blocks", build_and_declare)
+    site.delete_readings(range(900, 910), ("a",))
+    site.follow_store()
+    site.check_history(annotations)
+
+
+def test_other_blocks_get_their_readings_back_when_a_misdated_one_is_deleted(store):
+    site = Site(store)
+    row_count, row = site.row_count, 20 * DAY_ROWS
+    site.post_readings([row], "a")
+    site.follow_store()
+    assert site.loader.history.blocks[1].latest_timestamp is None
+    site.delete_readings(range(row, row + 1), None)
+    site.row_count = row_count
+    site.follow_store()
+    site.check_history()
+
+
+def test_post_does_not_wait_for_a_build_that_waits_for_the_copy_of_its_block(store):
+    site = Site(store)
+    block = site.loader.history.blocks[0]
+    site.delete_readings(range(900, 910), ("a",))
+    with ExitStack() as stack:
+        block.copy_lock.acquire()  # as during the screening of an old annotation
+        stack.enter_context(run_background_threads(site.loader))
+        stack.callback(block.copy_lock.release)
+        wait_until(lambda: site.loader.states[block].is_building)
+        for _ in range(10):
+            time.sleep(0.1)
+            site.post_readings([site.row_count])
+            wait_until(site.loader.load_recent_writes, 20)
+    site.follow_store()
+    site.check_history()
+
+
+def test_restart_during_a_build_loads_the_previous_file(store, monkeypatch):
+    site = Site(store)
+    monkeypatch.setattr(history_queue, "MIN_PARALLEL_READING_COUNT", 0)
+    site.delete_readings(range(900, 910), ("a",))
+    with monkeypatch.context() as patches:
+        patches.setattr(history_queue, "BuilderProcesses", Mock(side_effect=InterruptedError))
+        with pytest.raises(InterruptedError):
+            site.follow_store()
+    history = SiteHistory(site.parameters, DETECTOR_IDS, LINKS, None, PARTITION)
+    site.loader = HistoryLoader(store, history)
+    site.loader.load_first_blocks()
+    assert all(block.is_loaded for block in history.blocks)
+    site.follow_store()
+    site.check_history()

@@ -275,7 +275,7 @@ def test_new_history_takes_no_turn_while_it_waits_for_a_pass_of_the_loader(tmp_p
     with ExitStack() as stack:
         runtime, urgent_states = open_runtime(stack, previous), []
         lock = runtime.loader.lock = MagicMock()
-        lock.__enter__.side_effect = lambda: urgent_states.append(has_urgent_threads())
+        lock.__enter__.side_effect = lambda *_: urgent_states.append(has_urgent_threads())
         runtime.prepare_history(changed).result()
     assert set(urgent_states) == {False}
 

@@ -65,6 +65,13 @@ def test_only_blocks_with_an_unusual_reading_are_screened_at_once(site, monkeypa
     site.check_history()
 
 
+def test_series_query_screens_the_deferred_readings_of_its_block(site):
+    post_flows(site, site.row_count, DETECTOR_IDS[:6], [60, 58, 62, 61, 63, 59])
+    block, other, *_ = site.loader.history.blocks
+    assert site.loader.wait_for_block(block, range(START, START + 1), 30)
+    assert other.deferred and not block.deferred
+
+
 def test_post_to_a_few_blocks_is_screened_at_once(site):
     post_flows(site, site.row_count, DETECTOR_IDS[:4], [60] * 4)
     site.check_history()

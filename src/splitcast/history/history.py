@@ -84,7 +84,7 @@ class History:
         self._readings = ScreenedReadings(parameters, self.grid, self.nearby)
         self._health: tuple[object, FeedHealth] | None = None
         self._write_lock = threading.RLock()
-        self._copy_lock = threading.RLock()  # taken before _write_lock
+        self.copy_lock = threading.RLock()  # held while a copy is screened; before _write_lock
         self._concurrent_writes: list[_Rows] | None = None  # which the current copy lacks
 
     @property
@@ -264,12 +264,13 @@ class History:
 
     def replace_state(self, other: "History") -> None:
         """Take over the readings of other. The annotations and links stay, but may be pending."""
-        with self._copy_lock, self._write_lock:
+        with self.copy_lock, self._write_lock:
             self._set_recent_periods(other._readings)
             other._readings.update_means()
             self._readings, self._has_input = other._readings, other._has_input
             self.deferred = None
-            self.needs_reload = self._has_input and other.exclusions != self.exclusions
+            is_outdated = other.needs_reload or other.exclusions != self.exclusions
+            self.needs_reload = self._has_input and is_outdated
             self.is_loaded = self._readings.has_past_change = True
             self._publish_changes()
 
@@ -283,7 +284,7 @@ class History:
 
         That result gets no new version, so it must be equal to its argument, or the history unused.
         """
-        with self._copy_lock, self._write_lock:
+        with self.copy_lock, self._write_lock:
             self._end_deferral()
             self._readings, self._has_input = exchange(self._readings), True
             latest_row, self._health = self._readings.targets.latest_row, None
@@ -575,7 +576,7 @@ class History:
 
     def _update_copy(self, update: Callable[[ScreenedReadings], object]) -> None:
         """Apply update to a copy of the readings, screen that, and replace the readings by it."""
-        with self._copy_lock:
+        with self.copy_lock:
             with self._write_lock:
                 self._end_deferral()
                 grid = self._readings.grid  # whose cache other threads extend

@@ -8,11 +8,12 @@ import numpy as np
 from splitcast.history.history import History
 from splitcast.protocol.clock import compute_phase
 from splitcast.schema.readings import ReadingBlock
-from splitcast.schema.time_grid import HOUR_S
+from splitcast.schema.time_grid import DAY_S, HOUR_S
 from splitcast.worker.history_file import HistoryFile
 
 SAVE_PERIOD_S = 2 * HOUR_S  # of readings, which a restart must screen again
 MIN_SAVE_PERIOD_S = 60.0  # of the clock, for a replay
+REFILL_TIMEOUT_S = 600.0  # without a newer reading, after which no undo is in progress
 
 
 @dataclass
@@ -34,6 +35,8 @@ class BlockState:
     needs_build: bool = False  # from the store; a build that is running does not count
     is_building: bool = False
     has_failed_builder: bool = False  # so the next build runs in the worker
+    former_timestamp: int = 0  # its newest reading before a deletion of days, until it is reached
+    refill_state: tuple[int, float] = 0, 0.0  # its newest one since, and a monotonic deadline
     needs_save: bool = False
     saved_timestamp: int | None = None  # its latest_timestamp at the last save
     save_time: float = -MIN_SAVE_PERIOD_S  # monotonic
@@ -50,9 +53,33 @@ class BlockState:
         is_queued = bool(self.changed_indexes or self.compared_indexes or self.pending)
         return is_queued or self.is_outdated
 
-    def lacks_chunks(self, indexes: range) -> bool:
-        stages = self.changed_indexes, self.compared_indexes, self.pending
-        return any(index in stage for stage in stages for index in indexes) or self.is_outdated
+    @property
+    def is_refilling(self) -> bool:
+        """Whether its screening may be that of old days, which an undo is restoring first."""
+        return bool(self.former_timestamp) and time.monotonic() < self.refill_state[1]
+
+    def observe_replacement(self, block: History, other: History, window: range) -> None:
+        """Remember the newest reading of `block` if `other` lacks over a day before it."""
+        latest = block.latest_timestamp or 0
+        if latest >= window.start and (other.latest_timestamp or 0) < latest - DAY_S:
+            self.former_timestamp = max(self.former_timestamp, latest)
+
+    def observe_refill(self, latest: int | None) -> None:
+        """Screening old days has rewound what the block knew of lasting faults, if they return.
+
+        The screening file still has that, so the block is built again once it has caught up.
+        """
+        if self.former_timestamp and latest and latest != self.refill_state[0]:
+            self.refill_state = latest, time.monotonic() + REFILL_TIMEOUT_S
+            if latest >= self.former_timestamp - DAY_S:
+                self.needs_build, self.former_timestamp = True, 0
+
+    def find_lacking_index(self, indexes: range) -> int | None:
+        """Return the first of the chunks `indexes` whose change may not be screened yet."""
+        queued = [*self.changed_indexes, *self.compared_indexes, *self.pending]
+        if self.is_outdated:
+            return indexes.start
+        return min((index for index in queued if index in indexes), default=None)
 
     def advance_live_start(self, block: History, max_age_s: int) -> int:
         self.live_start = max(self.live_start, (block.latest_timestamp or 0) - max_age_s)

@@ -94,6 +94,7 @@ class HistoryFile:
         self._data_path = state_directory / HISTORY_DIRECTORY / f"{name}.data"
         self.index_path = self._data_path.with_suffix(".index")
         self._mapped: tuple[io.FileIO, _Index] | None = None
+        self._replaced_stamp: tuple[int, int] | None = None
 
     def verify_files(self, block: History) -> VerifiedFile | None:
         """Return None unless they are valid for `block`. It hardly needs the GIL."""
@@ -160,6 +161,21 @@ class HistoryFile:
         with suppress(OSError):
             for path in (self._data_path, self.index_path, *self.index_path.parents[:2]):
                 sync_directory(path)  # it syncs a regular file too
+
+    def expect_replacement(self) -> None:
+        """Call it before a new build. The files stay until then, for a restart."""
+        self._mapped, self._replaced_stamp = None, self._read_index_stamp()
+
+    def is_replaced(self) -> bool:
+        """Return whether another index has appeared since `expect_replacement`."""
+        return self._read_index_stamp() not in (None, self._replaced_stamp)
+
+    def _read_index_stamp(self) -> tuple[int, int] | None:
+        try:
+            status = self.index_path.stat()
+        except OSError:
+            return None
+        return status.st_ino, status.st_mtime_ns
 
     def delete_files(self) -> None:
         """Existing mappings stay valid."""

@@ -69,6 +69,7 @@ class StoreFollower:
         self.lock = threading.RLock()
         self.store, self.is_read_only = store, is_read_only
         self.state_directory = store.environment.directory.parent
+        self._max_window_start = 0  # a block may lack the readings and changes before it
         self._timestamp_limit: int | None = None  # of `complete_timestamp`
         self._stored_indexes: set[int] = set()  # of every chunk whose readings a block may have
         self.add_history(history)
@@ -135,9 +136,8 @@ class StoreFollower:
             store, end = self.store, get_loadable_end()
             version = store.get_version()
             self.load_recent_writes()
-            if self.has_version(version) and not self.future_timestamp:
-                if end < self._loaded_end:  # the clock was set back
-                    self._set_loaded_end(end)
+            is_clock_behind = end < self._loaded_end
+            if self.has_version(version) and not (self.future_timestamp or is_clock_behind):
                 return
             # An earlier post must not replace what this pass reads.
             version = self._recent_version = store.get_version()
@@ -151,6 +151,9 @@ class StoreFollower:
             if self.future_timestamp and times.stop > self._loaded_end:  # the clock has caught up
                 start = max(self._loaded_end, times.start)
                 indexes.update(list_chunk_indexes(store, range(start, times.stop)))
+            if times.start < (max_start := self._max_window_start):  # the window has moved back
+                stop = min(max_start + 1, times.stop)
+                indexes.update(list_chunk_indexes(store, range(times.start, stop)))
             self._stored_indexes |= indexes
             stored = self._list_stored_indexes() if has_rewrite else self._stored_indexes
             indexes |= self._stored_indexes - stored  # an emptied chunk has no version
@@ -158,6 +161,8 @@ class StoreFollower:
                 self._follow_chunks({x: self.states[x] for x in blocks}, indexes, has_rewrite)
                 self._await_queued_rows(blocks)
             self._stored_indexes, self._loaded_version = stored, version
+            if times.start < max_start:
+                self._max_window_start = times.start
             self._set_loaded_end(end)
             self.has_rewrite |= has_rewrite
             self._notify_queue(version)
@@ -206,7 +211,10 @@ class StoreFollower:
                 item.history.nearby = item.block.nearby
                 item.history.set_annotations(item.block.annotations)
             after_span()
-        with self.lock:
+        with ExitStack() as locks:
+            for item in candidates:  # first, so that no post waits for the screening of a copy
+                locks.enter_context(item.block.copy_lock)
+            locks.enter_context(self.lock)
             self.load_changes()
             newer = self._read_all_digests(first_time)
             self._stored_indexes.update(earlier, newer)
@@ -214,12 +222,16 @@ class StoreFollower:
                 last_index = max(state.changed_indexes, default=-1)
                 if last_index * span_s >= (history.latest_timestamp or 0):
                     state.live_start = min((last_index + 1) * span_s, times.stop)
-            self._follow_chunks(states, {x for x, _ in earlier.items() ^ newer.items()}, True)
+            indexes = {index for index, _ in earlier.items() ^ newer.items()}
+            if (start := self.find_times().start) < times.start:
+                indexes.update(list_chunk_indexes(store, range(start, times.start + 1)))
+            self._follow_chunks(states, indexes, True)
             for item in candidates:
                 state, new_state = self.states[item.block], states[item.history]
                 state.changed_indexes = new_state.changed_indexes
                 state.live_start, state.compared_indexes = new_state.live_start, set()
                 state.remove_pending([*state.pending])
+                state.observe_replacement(item.block, item.history, times)
                 item.block.replace_state(item.history)
                 state.needs_build |= new_state.needs_build
                 state.needs_save, state.has_failed_builder = not item.is_saved, False
@@ -240,18 +252,24 @@ class StoreFollower:
         return digests
 
     def update_timestamp_limit(self) -> None:
-        """Let `complete_timestamp` follow the blocks that await readings beyond it."""
+        """Keep `complete_timestamp` before a backlog until every block has it."""
         if self._timestamp_limit is None:
             return
         with self.lock:
-            timestamps = []
+            limit: int | None = self._timestamp_limit
+            timestamps, span_s = [], self.store.chunk_span_s
             for block in self.list_blocks():
-                state, latest = self.states[block], block.latest_timestamp or 0
-                if state.has_backlog and state.awaited_timestamp > latest:
-                    timestamps.append(latest)
+                state = self.states[block]
+                indexes = range((limit or 0) // span_s, state.awaited_timestamp // span_s + 1)
+                if (
+                    state.awaited_timestamp
+                    and (index := state.find_lacking_index(indexes)) is not None
+                ):
+                    before = index * span_s - self.store.interval_s
+                    timestamps.append(min(block.latest_timestamp or 0, before))
                 else:
                     state.awaited_timestamp = 0
-            limit = max(self._timestamp_limit or 0, min(timestamps)) if timestamps else None
+            limit = max(limit or 0, min(timestamps)) if timestamps else None
             self._timestamp_limit = limit
             for history in self._list_histories():
                 history.limit_timestamp(limit)
@@ -262,7 +280,9 @@ class StoreFollower:
 
     def find_times(self, end: int | None = None) -> range:
         day_count = max(history.parameters.history_days for history in self._list_histories())
-        return find_window_times(self.store, day_count, end or get_loadable_end())
+        times = find_window_times(self.store, day_count, end or get_loadable_end())
+        self._max_window_start = max(self._max_window_start, times.start)
+        return times
 
     def _list_histories(self) -> list[SiteHistory]:
         """They are read in the order in which a history passes through them."""

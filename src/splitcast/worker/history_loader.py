@@ -111,6 +111,19 @@ class HistoryLoader(StoreFollower):
             and (self.states[block].has_backlog or block.find_pending_row() is not None)
         )
 
+    def has_lasting_screening(self) -> bool:
+        """Return False while a block needs the screening file as it is, for its next build."""
+        for block in self.history.blocks:
+            state = self.states[block]
+            is_unobserved = (block.latest_timestamp or 0) not in (0, state.refill_state[0])
+            if (
+                state.is_refilling
+                or (state.former_timestamp and is_unobserved)
+                or state.is_outdated
+            ):
+                return False
+        return True
+
     def wait_for_screening(self, timeout_s: float) -> None:
         """At a site with few blocks, let a request see the effect of a change that was queued."""
         deadline = time.monotonic() + timeout_s
@@ -124,12 +137,17 @@ class HistoryLoader(StoreFollower):
         self.load_changes()
         state, deadline = self.states[block], time.monotonic() + timeout_s
         indexes = list_chunk_indexes(self.store, times)
-        while not block.is_loaded or state.lacks_chunks(indexes):
+        while not block.is_loaded or state.find_lacking_index(indexes) is not None:
             if time.monotonic() >= deadline or not block.is_loaded:
                 return False
             state.is_requested = True
             pause_thread(BACKLOG_POLL_PERIOD_S)
-        return True
+
+        def end_deferral() -> bool:
+            block.screen_deferred_readings()
+            return True
+
+        return not block.deferred or bool(block.read_one_version(end_deferral, timeout_s))
 
     def prepare_history(
         self, configuration: SiteConfiguration, is_obsolete: Callable[[], bool]

@@ -168,7 +168,7 @@ class HistoryQueue:
 
     def _adopt_built_files(self, builders: BuilderProcesses) -> Iterator[None]:
         is_running, waiting = builders.poll_processes(), self._builders[builders]
-        while ready := [x for x in waiting if self._states[x].file.index_path.exists()]:
+        while ready := [x for x in waiting if self._states[x].file.is_replaced()]:
             ready = ready[:MAX_PROCESS_COUNT]
             waiting[:] = [block for block in waiting if block not in ready]
             try:
@@ -183,7 +183,7 @@ class HistoryQueue:
     def _start_builds(self, blocks: list[History]) -> None:
         for state in map(self._states.__getitem__, blocks):
             state.is_building, state.needs_build = True, False
-            state.file.delete_files()
+            state.file.expect_replacement()
 
     def _end_builds(self, blocks: list[History]) -> None:
         """Queue those again that have adopted nothing."""
@@ -201,6 +201,7 @@ class HistoryQueue:
         for block, latest in timestamps.items():
             if (state := self._states[block]).is_building:
                 continue
+            state.observe_refill(latest)
             # The readings of a block that has been silent for a whole window have expired. One
             # that awaits a post or its pending readings may only look silent.
             is_silent = latest is not None and latest < times.start - DAY_S

@@ -65,7 +65,8 @@ class ScreeningMonitor:
             block.get_screening_report(origin)  # which the block keeps until it changes
         self._report = history.get_screening_report(origin)
         self._annotation_faults = list(_list_faults(self._annotations or (), history, origin))
-        self._file.save_if_changed(history, save_snapshots_in_process)
+        if self._loader.has_lasting_screening():
+            self._file.save_if_changed(history, save_snapshots_in_process)
         if (
             annotations := self._annotations
         ) is not None and annotations != self._saved_annotations:
