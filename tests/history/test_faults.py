@@ -17,7 +17,7 @@ from splitcast.history.screening.snapshot import add_faults
 from splitcast.region.manifest import Link
 from splitcast.schema.readings import ReadingBlock
 from splitcast.settings.annotations import Annotation, decode_annotations
-from tests.history.support import DAY_S, HOUR_S, MONDAY, NOON, create_parameters
+from tests.history.support import DAY_S, HOUR_S, MONDAY, NOON, Road, create_parameters
 
 INTERVAL_S = 300
 FAILURE_TIME = NOON - 3 * DAY_S
@@ -227,6 +227,18 @@ def test_event_leaves_a_lasting_excess_masked():
     assert corridor.predict_served().values[3].max() < 400
 
 
+@pytest.mark.parametrize("first_time", [NOON, MONDAY])
+def test_one_detector_that_switches_to_vehicles_per_hour_is_masked_until_it_returns(first_time):
+    road = Road(900, day_count=0, mean=2)
+    road.now = MONDAY
+    flows = road.generate_flows(MONDAY, NOON + 4 * DAY_S - MONDAY)
+    flows[(first_time - MONDAY) // 900 : -2, 3] *= 4
+    flows[-2:, 3] = 53, 56
+    road.add_flows(MONDAY, flows)
+    means = road.history.read_means(NOON + 900 * np.arange(16, 4 * 96 + 1))[:, 3]
+    assert np.isnan(means).tolist() == [first_time == NOON] * (len(means) - 2) + [False] * 2
+
+
 def test_zeros_that_begin_in_an_event_are_followed_and_undecided():
     corridor = Corridor()
     corridor.set_failure("zero", 3, NOON + HOUR_S)
@@ -299,6 +311,14 @@ def test_standstill_in_an_event_is_closed_as_quickly_as_without_it():
     corridor.values["occupancy"][corridor.select_rows(NOON), 3:6] = 0.97
     corridor.declare_event(NOON - HOUR_S, NOON + HOUR_S)
     assert corridor.advance_to(NOON + 3 * INTERVAL_S)["closed"] == ["d3", "d4", "d5"]
+
+
+def test_closure_extends_along_detectors_that_stop_one_after_another():
+    corridor = Corridor()
+    corridor.set_failure("zero", slice(3, 7), NOON)
+    for index in range(7, 12):
+        corridor.set_failure("zero", index, NOON + 1500 * (index - 6))
+    assert corridor.advance_to(NOON + 3 * HOUR_S)["closed"] == list(corridor.ids[3:12])
 
 
 def test_nightly_closure_of_a_road_is_followed():

@@ -37,7 +37,9 @@ def find_masked_columns(state: ScreeningState) -> Booleans:
     for mask, level in zip(is_masked, (state.level, state.speed_level), strict=True):
         for shift in level.list_shifts(len(mask)):
             mask |= shift.mark_columns(len(mask)) & (shift.is_wrong or shift.is_unit_sized)
-    is_masked[0] |= state.is_excess | (state.zero_evidence >= STOPPED_EVIDENCE)
+    is_masked[0] |= (
+        state.is_excess | state.faults.is_faulty | (state.zero_evidence >= STOPPED_EVIDENCE)
+    )
     if state.reference is not None:
         is_masked[0] |= state.reference.was_excessive
     return is_masked

@@ -91,7 +91,10 @@ def find_closures(traffic: Traffic, nearby: Integers) -> Booleans:
         votes >= np.where(flowing, np.maximum(2, flowing / 2), 1)
     )
     required_counts = np.where(is_stopped, 1, np.maximum(2, flowing))
-    is_closed[rows, columns] |= count_nearby(is_closed) >= required_counts
+    while (
+        is_added := (count_nearby(is_closed) >= required_counts) & ~is_closed[rows, columns]
+    ).any():
+        is_closed[rows[is_added], columns[is_added]] = True
     return is_closed
 
 

@@ -4,6 +4,7 @@ A detector is faulty from a reading that is masked as its own failure until its 
 that run. Arrays are [row, D] unless noted.
 """
 
+import math
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -21,6 +22,8 @@ from splitcast.schema.time_grid import HOUR_S
 
 MIN_CHANGE_COUNT = 4  # for a detector to have varied; a failed one may change its constant
 MIN_STUCK_COUNT = 10  # vehicles; smaller counts repeat by chance
+MIN_UNIT_FACTOR = 4  # a smaller one is a plausible change of the traffic
+MIN_UNIT_NATS = 20.0  # negative log probability that so many counts are multiples by chance
 
 
 class Faults(NamedTuple):
@@ -31,6 +34,9 @@ class Faults(NamedTuple):
     change_counts: Integers  # between its readings, up to MIN_CHANGE_COUNT
     run_lengths: Integers  # the readings in its ongoing run of one value
     last_counts: Floats  # its last unmasked flow above 0
+    has_remainder: Booleans  # it has sent a flow that is no multiple of the rows per hour
+    multiple_counts: Integers  # of high flows since then that are
+    is_rate: Booleans  # it sends vehicles per hour
     # The others are of speeds beside another target.
     is_speed_stuck: Booleans
     last_speeds: Floats
@@ -50,13 +56,18 @@ class Faults(NamedTuple):
         return self._replace(
             is_faulty=self.is_faulty & ~is_confirmed,
             change_counts=np.where(is_confirmed, MIN_CHANGE_COUNT, self.change_counts),
+            has_remainder=self.has_remainder & ~is_confirmed,
+            multiple_counts=self.multiple_counts * ~is_confirmed,
+            is_rate=self.is_rate & ~is_confirmed,
         )
 
 
 def create_faults(width: int) -> Faults:
     flags, counts = np.zeros(width, np.bool_), np.zeros(width, np.int64)
     values = np.zeros(width, np.float32)
-    return Faults(flags, counts, counts, counts, values, flags, values, counts, counts)
+    return Faults(
+        flags, counts, counts, counts, values, flags, counts, flags, flags, values, counts, counts
+    )
 
 
 def count_run_rows(interval_s: int) -> int:
@@ -93,6 +104,34 @@ def find_initial_faults(
         is_fault &= is_measured[:, None] & (~has_varied | (is_unknown & is_large))
     return is_fault, faults._replace(
         change_counts=counts[-1].copy(), run_lengths=lengths[-1].copy()
+    )
+
+
+def find_hourly_rates(
+    flows: Floats, typical: Floats, is_reset: Booleans, faults: Faults, interval_s: int
+) -> tuple[Booleans, Faults]:
+    """Return where one detector has switched to vehicles per hour, and faults after the rows.
+
+    Its whole flows are high multiples of the rows per hour, which they were not before. A flow that
+    is neither high nor a multiple ends that, and so does is_reset. Estimates have fractions.
+    """
+    if (factor := HOUR_S // interval_s) < MIN_UNIT_FACTOR:
+        return np.zeros(flows.shape, np.bool_), faults
+    quotients, is_high = flows / factor, flows > math.sqrt(factor) * typical
+    is_other = np.abs(quotients - np.rint(quotients)) > 1e-3
+    has_remainder = faults.has_remainder[None]
+    if not has_remainder.all():
+        has_remainder = np.logical_or.accumulate(is_other) | has_remainder
+    is_whole = flows == np.rint(flows)
+    is_end = (is_other & ~np.where(is_whole, is_high, flows > typical)) | is_reset
+    is_counted = is_high & has_remainder & ~(is_other | is_reset)
+    is_start = is_end | (is_other & is_whole)
+    counts = sum_runs(is_counted.astype(np.int64), is_start, faults.multiple_counts)
+    is_rate = extend_faults(counts >= MIN_UNIT_NATS / math.log(factor), ~is_end, faults.is_rate)
+    return is_rate[1:], faults._replace(
+        has_remainder=has_remainder[-1].copy(),
+        multiple_counts=counts[-1].copy(),
+        is_rate=is_rate[-1].copy(),
     )
 
 

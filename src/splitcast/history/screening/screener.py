@@ -36,6 +36,7 @@ from splitcast.history.screening.faults import (
     Faults,
     count_run_rows,
     extend_faults,
+    find_hourly_rates,
     find_initial_faults,
     find_sudden_stops,
     mark_run_starts,
@@ -527,7 +528,13 @@ class Screener:
         )
         causes: Causes = np.zeros(values.shape, np.uint8)
         causes[is_spike] = Cause.SPIKE
-        causes[is_excess] = Cause.EXCESS
+        is_rate = np.zeros_like(is_excess)
+        if self._tolerances.is_count:
+            is_reset = (shifts.is_wrong & ~was_faulty) | is_stuck
+            is_rate, faults = find_hourly_rates(
+                values, typical, is_reset, faults, self._grid.interval_s
+            )
+        causes[is_excess | is_rate] = Cause.EXCESS
         causes[is_stuck & is_present] = Cause.STUCK
         # A suspect reading does not end a run of zeros. In a larger unit of the whole site, a zero
         # is still a zero, and any other reading is traffic.
@@ -626,8 +633,10 @@ class Screener:
         is_usable = is_present & (causes < FIRST_SUSPECT)
         is_proven = (causes == Cause.STUCK) | (causes == Cause.DEAD)
         # A new excess may be the start of a wrong unit of the whole site.
-        is_proven |= (causes == Cause.EXCESS) & state.reference.was_excessive
-        is_faulty = extend_faults(is_proven, is_stuck | is_failed | is_excess, faults.is_faulty)
+        is_proven |= (causes == Cause.EXCESS) & (state.reference.was_excessive | is_rate)
+        is_faulty = extend_faults(
+            is_proven, is_stuck | is_failed | is_excess | is_rate, faults.is_faulty
+        )
         return np.array([is_faulty[:-1], is_speed_stuck[:-1]]), ScreeningState(
             reference=state.reference,
             level=level,
