@@ -6,7 +6,7 @@ Found by the independent tester `ledger`, a model, with `ledger/quiet_percent_si
 
 **Cause.** Screening guessed the unit from the usual levels, which were all under 1. It also compared a percentage with the fraction of a blocked loop.
 
-**Fix.** It uses the region's unit, and guesses only if that is unspecified. The guess also needs the median detector, since a single one in percent had changed it.
+**Fix.** It uses the region's unit, and guesses only if that is not percent. The guess also needs the median detector, since a single one in percent had changed it.
 
 **Cost.** None.
 

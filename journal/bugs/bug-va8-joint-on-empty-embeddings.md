@@ -12,7 +12,7 @@ The documents admitted it (KD31, KD32, KJ29 and PV4). On a site's first weekend 
 
 **Cost.** With `strict_fallback`, one neighbor that cannot form a pool makes every forecast `local_only`.
 
-**Test.** tests/engine/test_publisher.py: `test_empty_embedding_is_no_input` and `test_embedding_of_other_pretrained_weights_is_no_input`.
+**Test.** tests/engine/test_publisher.py: `test_empty_embedding_is_no_input` and `test_embedding_of_other_pretrained_weights_is_no_input`. Expected to fail: tests/history/test_inference_limits.py: `test_neighbor_helps_on_the_first_saturday`.
 
 **Failed attempts.** Sending embeddings on the first weekend, from the workdays' profile. This is the MAE of Saturday and Sunday for sites that began on Tuesday, with interleaved ownership and 1,000 initial updates:
 

@@ -16,7 +16,9 @@ def test_loss_that_a_late_neighbor_shows_outlasts_the_trainer_until_it_is_dismis
 
     def wait_for_neighbor(step):
         def get_received_step():
-            return get_json(site.neighbor, "/v1/forecast").get("neighbor_steps", {}).get("a", 0)
+            """After its loss, the site withholds its pools, so that no forecast has its tag."""
+            status = get_json(site.neighbor, "/v1/status").get("neighbors", {}).get("a", {})
+            return status["step"] if status.get("state") == "fresh" else 0
 
         wait_until(lambda: get_received_step() > step)
 

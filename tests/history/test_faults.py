@@ -338,11 +338,13 @@ def test_speed_that_freezes_in_free_flow_is_stuck_until_it_changes(duration_s):
     assert corridor.advance_to(NOON + INTERVAL_S) == {}
 
 
-def test_speed_that_rests_in_free_flow_is_stuck_only_in_a_queue():
-    corridor = Corridor()
+@pytest.mark.parametrize(("target", "full_occupancy"), [("flow", 1), ("occupancy", 100)])
+def test_speed_that_rests_in_free_flow_is_stuck_only_in_a_queue(target, full_occupancy):
+    corridor = Corridor(target=target)
     corridor.speed[corridor.times % DAY_S < 14 * HOUR_S, 3] = 100
-    corridor.values["occupancy"] = occupancies = corridor.flow / 4000
-    occupancies[corridor.select_rows(NOON, NOON + 1800), 3] = 0.4
+    corridor.values["occupancy"] = occupancies = corridor.flow / 4000 * full_occupancy
+    rows = corridor.select_rows(NOON, NOON + 1800)
+    occupancies[rows, 3] = corridor.generator.uniform(0.3, 0.4, 6) * full_occupancy
     assert corridor.advance_to(NOON) == {}
     for time in (NOON + 900, NOON + HOUR_S):
         assert corridor.advance_to(time)["stuck"] == ["d3"]

@@ -87,3 +87,34 @@ def test_interval_of_a_jam_in_a_wrong_unit_covers_both_speeds():
     feed.speed[feed.select_rows(NOON)] *= 1.609
     served = adjust_constant(feed.load_history(), feed.end, 80).estimates
     assert served.lower[:12].max() < 50 < 80 < served.upper[:12].min()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="VA8: a pool needs an earlier day of today's type"
+)
+def test_neighbor_helps_on_the_first_saturday():
+    region = Region(start=NOON + 2 * DAY_S)
+    for site in (region.site, region.neighbor):
+        restart_history(site, 4 * DAY_S)
+    region.neighbor.feed(2 * HOUR_S, flow=0.5)
+    region.site.now += 2 * HOUR_S
+    joint, alone = (region.predict(uses_neighbor).values.mean() for uses_neighbor in (True, False))
+    assert joint < 0.95 * alone
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="VA14: two adjacent stops are no proof of a closure"
+)
+def test_closure_of_two_detectors_between_open_roads_is_followed():
+    site = Region(interval_s=900).site
+    site.feed(1800, columns=slice(4, 6), flow=0, occupancy=0, speed=np.nan)
+    assert site.history.get_detector_flags(site.now).get("closed") == ["a4", "a5"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="VA15: loops that fail together look like a closure"
+)
+def test_adjacent_detectors_that_have_been_dead_for_days_are_not_closed():
+    site = Region().site
+    site.feed(3 * DAY_S, columns=slice(4, 7), flow=0, occupancy=0, speed=np.nan)
+    assert site.history.get_detector_flags(site.now) == {"stuck": ["a4", "a5", "a6"]}

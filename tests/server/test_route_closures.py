@@ -13,10 +13,6 @@ from tests.history.test_disruptions import Region
 from tests.support.api import build_forecast, encode_request
 
 
-def mark_open_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 def add_standstill(site, duration_s):
     block = site.generate_readings(duration_s, slice(2, 5), flow=0, speed=np.nan)
     block.values["occupancy"][:, 2:5] = 1

@@ -70,7 +70,7 @@ def find_closures(traffic: Traffic, nearby: Integers) -> Booleans:
     A stopped detector gets a vote from each nearby one that stopped with it, and one for a blocked
     loop. After a recent stop, each reduced one votes too. Two votes prove a closure unless most
     nearby detectors flow; one does if none flows. A closure extends to nearby detectors that are
-    stopped, or stuck and surrounded.
+    stopped, or stuck and surrounded, and from there along recent stops.
     """
     rows, columns = np.nonzero(traffic.is_stopped | traffic.is_stuck)
     width = len(nearby)
@@ -91,10 +91,12 @@ def find_closures(traffic: Traffic, nearby: Integers) -> Booleans:
         votes >= np.where(flowing, np.maximum(2, flowing / 2), 1)
     )
     required_counts = np.where(is_stopped, 1, np.maximum(2, flowing))
-    while (
-        is_added := (count_nearby(is_closed) >= required_counts) & ~is_closed[rows, columns]
-    ).any():
+    is_added = count_nearby(is_closed) >= required_counts
+    is_recent = is_stopped & traffic.is_recent[rows, columns]
+    while is_added.any():
         is_closed[rows[is_added], columns[is_added]] = True
+        is_added = is_recent & ~is_closed[rows, columns]
+        is_added &= count_nearby(is_closed & traffic.is_stopped) > 0
     return is_closed
 
 

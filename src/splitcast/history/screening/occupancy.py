@@ -20,7 +20,6 @@ from splitcast.schema.arrays import (
     compute_quantiles,
     sum_runs,
 )
-from splitcast.schema.quantities import UNSPECIFIED_UNIT
 from splitcast.schema.time_grid import DAY_S, HOUR_S
 
 MAX_ZERO_RATE = 0.3  # of a site's occupancies; above it, most of a row may be 0 by chance
@@ -122,11 +121,11 @@ def compute_undecided_limits(reference: Reference, full_value: int) -> Floats:
 
 def get_full_value(unit: str, reference: Reference) -> int:
     """Return the occupancy of a standstill in the region's unit: 1 or 100."""
-    if unit == UNSPECIFIED_UNIT:
-        highest = np.fmax.reduce(reference.high)
-        (median,) = compute_quantiles(np.where(highest > 0, highest, np.nan)[:, None], (0.5,))
-        return 100 if (highest > 1).any() and median.item() > MAX_USUAL_FRACTION else 1
-    return 100 if unit == "percent" else 1
+    if unit == "percent":
+        return 100
+    highest = np.fmax.reduce(reference.high)
+    (median,) = compute_quantiles(np.where(highest > 0, highest, np.nan)[:, None], (0.5,))
+    return 100 if (highest > 1).any() and median.item() > MAX_USUAL_FRACTION else 1
 
 
 def replace_routine_zeros(

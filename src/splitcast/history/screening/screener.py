@@ -714,7 +714,13 @@ class Screener:
             readings, self._target, rows, free_speeds, self.nearby, is_faulty, interval_s
         )
         is_stuck, faults = find_stuck_speeds(
-            readings, rows, causes == Cause.STUCK, free_speeds, state.faults, interval_s
+            readings,
+            rows,
+            causes == Cause.STUCK,
+            free_speeds,
+            self.get_full_occupancy(state.reference),
+            state.faults,
+            interval_s,
         )
         if is_stuck.any():
             is_sent = readings["speed"].read_rows(rows) >= 0

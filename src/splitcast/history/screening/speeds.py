@@ -123,6 +123,7 @@ def find_stuck_speeds(
     rows: range,
     is_proven: Booleans,
     free_speeds: Floats,
+    full_occupancy: int,
     faults: Faults,
     interval_s: int,
 ) -> tuple[Booleans, Faults]:
@@ -150,7 +151,8 @@ def find_stuck_speeds(
         is_refuted = has_varied & (lengths > MAX_RUN_FACTOR * max_lengths)
         is_refuted |= (has_varied | is_measured[:, None]) & (lengths > DAY_S // interval_s)
         if occupancies := readings.get("occupancy"):
-            is_dense = occupancies.read_rows(range(rows.start - 1, rows.stop)) >= QUEUE_OCCUPANCY
+            span = range(rows.start - 1, rows.stop)
+            is_dense = occupancies.read_rows(span) >= QUEUE_OCCUPANCY * full_occupancy
             is_refuted |= is_dense[1:] & is_dense[:-1]
         is_proven = is_proven | (is_long & is_refuted)
     is_stuck = extend_faults(is_proven, ~is_start, faults.is_speed_stuck)
