@@ -21,3 +21,15 @@ A range has at most 64 keys or about 256 KB. Its digest covers the keys and the 
 - Both ends run in child processes. The server must not wait for a disk, and a transaction of minutes in the worker would block the replacement of its memory map.
 - The receiver begins with its own records, one by one and with their checksums verified. A copy of the file would keep a damaged tree.
 - The sender verifies its whole store only for a new copy. Otherwise a damaged key at the sender would fail at the receiver for ever.
+
+## Measurements
+
+One run each, with three replicas and a neighbor on four busy cores, and 2 posts a second at each healthy replica. The time counts from the erased replica's start to the installation.
+
+| Site | Uplinks | The store alone needs | Measured |
+|---|---|---|---|
+| 20,000 detectors, 242 MB | 100 Mbit/s | 19 s | 40 s, with no failed request |
+| The same, with the trainer killed halfway and restarted | 100 Mbit/s | 20 s | 52 s |
+| 5,000 detectors, 68 MB, with the trainer killed halfway and restarted | 50 Mbit/s | 11 s | 33 and 36 s |
+
+The rest was not broken down. It includes the start of the processes, the model in each attempt's header, and the verification at both ends.
