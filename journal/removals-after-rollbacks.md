@@ -5,7 +5,7 @@ A registrar that was restored from a copy had a lower revision than its sites. T
 that listed a removed member, and their policy approved it ([MB6](bugs/bug-mb6-restored-registrar-readmits.md)). The restored directory cannot know that it is old, so the sites must.
 
 ## Design
-- **Order.** A file is newer if its revision or its `signed_at` exceeds that of every file that the site has applied. A mirror that is behind has neither, and a restored registrar has the second.
+- **Order.** A file is newer if its `signed_at` exceeds that of every file that the site has applied, as a restored registrar's does. A higher revision decides only within one second, or if an applied signature is in the future.
 - **Withdrawals.** Each site's file lists when it last dropped each certificate and each neighbor. The publisher carries that list over from the previous file, so it is restored together with the stale content.
   The site keeps the maximum of all lists. An entry that a file lacks is a removal that its publisher has lost, and no policy approves that neighbor. A deliberate return has the entry, and needs nothing new.
 - **The manifest alone.** `region.registrar.json` has the last revision and the removed and revoked keys. The registrar and the commands compare the manifest with it before they change or sign anything.

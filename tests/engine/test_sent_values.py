@@ -4,6 +4,7 @@ from datetime import UTC, datetime
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from splitcast.engine.checkpoint import Provenance, SavedState
 from splitcast.engine.engine import Engine, EngineOptions
@@ -131,6 +132,39 @@ def test_correction_in_the_oldest_day_gives_no_time_a_second_value():
     after = site.encode_past()
     first, second = (np.array([item[time] for time in before]) for item in (before, after))
     assert np.abs(second - first)[second.any(axis=2)].max() < 0.03
+
+
+@pytest.mark.parametrize("is_corrected", [False, True])
+def test_site_without_neighbors_keeps_the_digests_for_their_return(is_corrected):
+    site = Site()
+    before = site.encode_past()
+    entry = replace(site.manifest.sites["a"], neighbors=())
+    for manifest in (
+        replace(site.manifest, sites=site.manifest.sites | {"a": entry}),
+        site.manifest,
+    ):
+        site.engine.reconfigure(manifest, site.history, site.engine.options, site.now)
+        site.run_steps()
+        if is_corrected and manifest is not site.manifest:
+            change_first_detector(site, "correction", slice(DAY_ROWS, 2 * DAY_ROWS))
+    after = site.encode_past()
+    first, second = (np.array([item[time] for time in before]) for item in (before, after))
+    is_sent = second.any(axis=2)
+    assert np.abs(second - first)[is_sent].max() < 0.03
+    assert sorted(is_sent.sum(axis=0) > 20) == [not is_corrected, True]
+
+
+def test_pools_of_a_release_without_digests_are_not_sent_again():
+    site = Site()
+    sent_times = [time for time, slots in site.encode_past().items() if slots.any()]
+    site.run_steps()
+    checkpoint = site.engine.checkpoint
+    state = {x: y for x, y in checkpoint.model_state.items() if not x.startswith("pools_")}
+    site.start_engine(SavedState(Provenance.SAVED, replace(checkpoint, model_state=state)))
+    after = site.encode_past()
+    assert sent_times and not any(after[time].any() for time in sent_times)
+    site.advance_rows(1)
+    assert site.encode_live().all()
 
 
 def test_unchanged_readings_withhold_nothing_over_restarts_and_days():

@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -14,6 +15,7 @@ from splitcast.errors import InputError, LockTimeoutError
 from splitcast.region.downloads import DownloadError, get_site_file_name
 from splitcast.region.manifest_file import read_manifest, write_manifest
 from splitcast.region.membership import read_card
+from splitcast.region.signed_files import FileVersion
 from splitcast.registrar.admission import CardBatch, decode_request
 from splitcast.registrar.state import read_state
 from splitcast.system.files import lock_file, replace_file, write_toml
@@ -95,6 +97,23 @@ def test_restored_registrar_revokes_and_readmits_nobody(chain, keeps_published):
         assert refresh_sites("b") == [] and get_peer_ids("b") == set()
     invoke("site approve b --yes")
     assert get_peer_ids("b") == {"c"}
+
+
+def test_site_sends_a_restored_registrar_its_later_detectors(chain):
+    chain.back_up_registrar("copy")
+    invoke(f"site update b --detectors {write_detectors('b', 8)}")
+    chain.restore_registrar("copy", keeps_published=False)
+    assert refresh_sites("b") == []
+    assert "b7" in read_manifest(MANIFEST).sites["b"].detectors
+
+
+@pytest.mark.parametrize(("applied_age_s", "is_superseded"), [(60, True), (-86_400, False)])
+def test_higher_revision_with_an_earlier_signature_needs_a_wrong_clock(
+    applied_age_s, is_superseded
+):
+    now = int(time.time())
+    applied = FileVersion(5, now - applied_age_s)
+    assert FileVersion(9, now - 120).is_superseded(applied, applied) == is_superseded
 
 
 @pytest.mark.parametrize("is_seen", [True, False])

@@ -1,12 +1,14 @@
 """A site reaches the newest revision and widens no access, after faults and restores of its own."""
 
 import itertools
+import re
 import shutil
 import tempfile
 from pathlib import Path
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from splitcast.admin import membership_refresh
 from splitcast.admin.membership_refresh import refresh_membership
@@ -151,6 +153,21 @@ def test_command_leaves_a_shared_file_to_which_the_site_links(name, command):
     Path("b", name).symlink_to(target)
     invoke(f"site {command}")
     assert target.read_bytes() == content
+
+
+def test_token_whose_whole_setting_is_deleted_is_revoked():
+    running = load_configuration("b")
+    SETTINGS_PATH.write_text(re.sub(r"read_tokens = [^]]*]", "", SETTINGS_PATH.read_text()))
+    assert load_changes(running).settings == replace(running.settings, read_tokens=())
+
+
+def test_policy_approves_a_neighbor_whose_whole_rotation_the_site_has_missed(chain):
+    invoke("site backup b backup.zip")
+    for option in ("", "--finish"):
+        invoke(f"site rotate-certificate c {option}")
+    restore_site("b", "backup.zip")
+    invoke(f"site join b {chain.url} --accept-neighbors")
+    assert get_peer_ids("b") == {"a", "c"}
 
 
 def test_linked_settings_stay_linked(chain):

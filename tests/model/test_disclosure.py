@@ -167,9 +167,11 @@ def test_raised_low_count_hides_the_counts_just_above_the_default(low_count, is_
     assert (len(embeddings) <= 2) == is_hidden
 
 
-def get_sent_sets(region, origin):
+def get_sent_sets(region, origin, compares_readings=True):
     """Return the detector indexes in the live channels of each slot of site a."""
-    live = region.models["a"].create_forecaster().encode_unsent(region.histories["a"], origin).live
+    forecaster = region.models["a"].create_forecaster()
+    encode = forecaster.encode_live if compares_readings else forecaster.encode_unsent
+    live = encode(region.histories["a"], origin).live
     names = [name for group in live.site.layout.chunks[0].groups for name in group]
     weights = live.chunks["flow"][0].live_weights[0]
     return [{int(names[index][1:]) for index in np.flatnonzero(item)} for item in weights.T]
@@ -190,7 +192,7 @@ def test_union_of_low_count_groups_for_one_time_does_not_change_by_one_detector(
     flows[:, 12] += 3
     add_flows(region.histories["a"], NOON, flows)
     assert before[0] == set(range(13))
-    assert get_sent_sets(region, NOON) == before
+    assert get_sent_sets(region, NOON, compares_readings=False) == before
     assert get_sent_sets(create_region(flows), NOON)[0] == set(range(12))
 
 

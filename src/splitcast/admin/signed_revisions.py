@@ -92,7 +92,7 @@ def verify_revision(files: Path, data: bytes, subscription: Subscription) -> Ver
                     f"{joined.revision}"
                 )
             excerpt = joined
-        withdrawals = list_withdrawals(joined, excerpt, site_id)
+        withdrawals = list_withdrawals(joined, excerpt, site_id, content.withdrawal_times)
     known_times, stated_times = subscription.withdrawal_times, content.withdrawal_times
     withdrawal_times = dict.fromkeys(withdrawals, content.signed_at) | known_times
     withdrawal_times |= {key: max(x, known_times.get(key, 0)) for key, x in stated_times.items()}
@@ -163,7 +163,10 @@ def follow_revision(files: Path, data: bytes) -> InputError | OSError | None:
         site_id = read_card(files / CARD_FILE).site_id
         listed = set().union(*map_neighbor_fingerprints(revision.excerpt, site_id).values())
         restriction = {"is_restricted": True, "listed_fingerprints": tuple(sorted(listed))}
-        _save_restriction(files, replace(revision.subscription, file_digest="", **restriction))
+        subscription = replace(revision.subscription, file_digest="", **restriction)
+        if revision.excerpt and not subscription.is_card_restored:
+            subscription = _compare_card(files, revision.excerpt, subscription)
+        _save_restriction(files, subscription)
         with suppress(InputError, OSError):  # site.toml itself may be the cause
             _revoke_unlisted_approvals(files, listed)
         return error
@@ -216,7 +219,9 @@ def _adopt_listed_address(
 def _compare_card(files: Path, excerpt: Manifest, subscription: Subscription) -> Subscription:
     """Have the card sent again if `excerpt` has another one, unless the own one is a backup's."""
     card = read_card(files / CARD_FILE)
-    entry = excerpt.sites[card.site_id]
+    entry = excerpt.sites.get(card.site_id)
+    if entry is None or set(entry.certificates).isdisjoint(card.certificates):
+        return subscription  # the registrar would refuse the card
     if card.build_entry(entry.neighbors) != entry and not subscription.is_card_restored:
         return replace(subscription, card_digest="")
     return replace(subscription, is_card_restored=False)

@@ -8,6 +8,7 @@ stays valid after any change of the groups or the settings. `disclosure.py` defi
 
 from collections.abc import Iterator, Mapping, Sequence
 from itertools import chain, pairwise
+from typing import Literal
 
 import numpy as np
 import xxhash
@@ -170,7 +171,7 @@ class PoolLedger:
             if self._timelines[chunk_index].block_labels(starts, stops):
                 self._replace_state()
 
-    def set_digests(self, chunk_index: int, table: Integers) -> None:
+    def set_digests(self, chunk_index: int | Literal["former"], table: Integers) -> None:
         """Save a table of `SentReadings` with the pools. `list_digest_tables` reads it again."""
         self._digest_tables[f"{_DIGEST_PREFIX}{chunk_index}"] = freeze_array(table)
         self._replace_state()

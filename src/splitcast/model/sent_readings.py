@@ -11,7 +11,7 @@ Two values of one pool and time would differ by those members alone. So one chun
   The versions of the newest origin are also saved, since the next process may send it live too.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import chain
 from typing import NamedTuple
 
@@ -53,13 +53,12 @@ class SentReadings:
 
     def load_table(self, columns: Mapping[int, Integers]) -> None:
         """`columns` has the columns of all chunks' saved tables, by hash."""
-        row_count = max(map(len, columns.values()), default=2)
+        row_count = max((len(columns[x]) for x in self._hashes.tolist() if x in columns), default=2)
         self._table = np.full((row_count, len(self._hashes)), _UNKNOWN, np.int64)
         self._table[0] = self._hashes
         for index, key in enumerate(self._hashes.tolist()):
             if key in columns and len(columns[key]) == row_count:
                 self._table[:, index] = columns[key]
-        self._has_saved_tables = bool(columns)
         if columns:
             self._ledger.set_digests(self._index, self._table)
         self.sealed_time = 0
@@ -160,7 +159,7 @@ class SentReadings:
         """Return, by column, the start of the first day whose digest differs from the saved one."""
         saved, row_count = self._table, history.parameters.history_days + 1
         # The pools that the ledger has of a detector without digests are of unknown readings.
-        starts = self._fill_columns(0 if self._has_saved_tables else _NEVER)
+        starts = self._fill_columns(0)
         digests_by_time: dict[int, Integers] = {}
 
         def read_digests(end_time: int) -> tuple[Integers, Integers]:
@@ -223,6 +222,22 @@ class SentReadings:
 def split_tables(tables: Sequence[Integers]) -> dict[int, Integers]:
     """Return the columns of the saved `tables` by hash."""
     return {int(column[0]): column for table in tables for column in table.T}
+
+
+def build_former_table(columns: Mapping[int, Integers], sent_ids: Iterable[str]) -> Integers | None:
+    """Return the columns of the detectors that are in no chunk, until all their days are expired.
+
+    Their pools stay in the ledger, and are sent again if they return.
+    """
+    sent_hashes = set(map(hash_name, sent_ids))
+    newest_time = max((column[1] for column in columns.values()), default=0)
+    former = [
+        column
+        for key, column in columns.items()
+        if key not in sent_hashes and column[1] > newest_time - len(column) * DAY_S
+    ]
+    kept = [column for column in former if len(column) == len(former[0])]
+    return np.stack(kept, 1) if kept else None
 
 
 def _is_repetition(version: _LiveVersion, labels: Integers, digests: Integers) -> bool:

@@ -14,7 +14,7 @@ from splitcast.model.encoder_inputs import ChunkGatherer, ChunkInputs
 from splitcast.model.network import CHANNEL_COUNT, CHANNEL_LIMIT, LIVE_CHANNEL_COUNT
 from splitcast.model.parameters import load_pretrained_weights, select_member
 from splitcast.model.pool_ledger import PoolLedger, list_digest_tables, list_live_versions
-from splitcast.model.sent_readings import split_tables
+from splitcast.model.sent_readings import build_former_table, split_tables
 from splitcast.model.site_layout import SiteLayout
 from splitcast.protocol.messages import EMBEDDING_SIZE
 from splitcast.schema.arrays import Booleans, Floats, Integers
@@ -62,6 +62,9 @@ class SplitNetwork:
         for gatherer in self._gatherers:
             gatherer.sent_readings.load_table(columns)
             gatherer.sent_readings.load_versions(versions)
+        sent_ids = (name for chunk in self.layout.chunks for name in chain(*chunk.groups))
+        if (table := build_former_table(columns, sent_ids)) is not None:
+            self.ledger.set_digests("former", table)
 
     def adopt_live_versions(self, previous: "SplitNetwork") -> None:
         """Take over the unsaved record of each chunk that the replaced model also has."""

@@ -1,6 +1,7 @@
 """The public manifest: protocol parameters, sites and the detector road graph."""
 
 import hashlib
+from collections.abc import Collection
 from typing import Annotated
 
 from msgspec import Meta, Struct, json, to_builtins
@@ -80,12 +81,15 @@ def map_neighbor_fingerprints(manifest: Manifest | None, site_id: str) -> dict[s
 
 
 def list_withdrawals(
-    previous: Manifest | None, manifest: Manifest | None, site_id: str
+    previous: Manifest | None, manifest: Manifest | None, site_id: str, known: Collection[str] = ()
 ) -> list[str]:
-    """Return the fingerprints that neighbors lose, and the ids of the neighbors that lose all."""
+    """Return the fingerprints that neighbors lose, and the ids of the neighbors that lose all.
+
+    The `known` fingerprints are omitted, so their loss does not count as that of all.
+    """
     listed, withdrawals = map_neighbor_fingerprints(manifest, site_id), []
     for neighbor_id, fingerprints in map_neighbor_fingerprints(previous, site_id).items():
-        if lost := fingerprints.difference(listed.get(neighbor_id, ())):
+        if lost := fingerprints.difference(listed.get(neighbor_id, ()), known):
             withdrawals += [*sorted(lost), *[neighbor_id] * (lost == fingerprints)]
     return withdrawals
 

@@ -6,6 +6,7 @@ of that chain can verify the file, and from then on trusts only the last key.
 """
 
 import hashlib
+import time
 from pathlib import Path
 from typing import ClassVar, NamedTuple, TypeVar
 
@@ -57,10 +58,15 @@ class FileVersion(NamedTuple):
     def is_superseded(self, applied: "FileVersion", maximum: "FileVersion") -> bool:
         """`maximum` has the highest value of each field among all files that a reader has applied.
 
-        A lower revision with a later signature is from a maintainer's restored directory.
+        A lower revision with a later signature is from a maintainer's restored directory, and a
+        higher one with an earlier signature from before that restore. The revision outweighs the
+        signature only if an applied one is in the future, as after a wrong clock.
         """
         is_renewal = self.revision == applied.revision and self.signed_at >= applied.signed_at
-        is_newer = self.revision > maximum.revision or self.signed_at > maximum.signed_at
+        is_time_comparable = self.signed_at != maximum.signed_at <= time.time()
+        is_newer = self.signed_at > maximum.signed_at or (
+            self.revision > maximum.revision and not is_time_comparable
+        )
         return not (is_renewal or is_newer)
 
 

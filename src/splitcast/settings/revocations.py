@@ -6,7 +6,12 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from splitcast.settings.site_configuration import SETTINGS_FILE, TOKEN_SETTINGS, SiteSettings
+from splitcast.settings.site_configuration import (
+    SETTINGS_FILE,
+    TOKEN_SETTINGS,
+    SiteSettings,
+    replace_derived_token,
+)
 
 _STRING = r""""(?:[^"\\\n]|\\.)*"|'[^'\n]*'"""
 _COMMENT_PATTERN = re.compile(rf"({_STRING})|#.*")
@@ -23,11 +28,18 @@ def read_revocations(directory: Path, running: SiteSettings) -> SiteSettings:
     with suppress(OSError):
         text = (directory / SETTINGS_FILE).read_bytes().decode(errors="replace")
     text = _COMMENT_PATTERN.sub(r"\1", text)
-    if not (named_settings := [name for name in TOKEN_SETTINGS if name in text]):
+    if not any(name in text for name in TOKEN_SETTINGS):
         return running
+    # An operator token that follows from the peer key is valid without being in the file.
+    stated_tokens = replace_derived_token(directory, running).operator_tokens
+    derived_tokens = {*running.operator_tokens} - {*stated_tokens}
     tokens = {
-        name: tuple(x for x in getattr(running, name) if _contains_value(text, x))
-        for name in named_settings
+        name: tuple(
+            token
+            for token in getattr(running, name)
+            if _contains_value(text, token) or (token in derived_tokens and name not in text)
+        )
+        for name in TOKEN_SETTINGS
     }
     blocks = _BLOCKS_PATTERN.search(text)
     blocked_ids = [item[1:-1] for item in re.findall(_STRING, blocks[1] if blocks else "")]
