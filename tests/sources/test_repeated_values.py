@@ -21,6 +21,7 @@ from splitcast.storage.readings.operations import (
 )
 from splitcast.storage.readings.posts import plan_pull
 from splitcast.storage.readings.pulled import FULL_SEGMENT_BYTES, Pull
+from splitcast.storage.readings.source_state import read_saved_source
 from splitcast.storage.readings.store import ReadingStore
 from tests.support.feed_servers import format_reply, run_feed_server
 from tests.support.readings import START, create_block, create_flows, get_cells
@@ -120,6 +121,8 @@ def test_new_interval_rewrites_only_the_last_segment(store, monkeypatch):
     with store.open_records() as records:
         segments = list(map(records.read_pulled_values, records.list_pulled_keys()))
         assert [segment.count_value_bytes() for segment in segments] == [8, 8, 8]
+        progress = read_saved_source(records, "feed").state.progress
+        assert progress.timestamp == START + 60 * minutes[-1]
 
 
 def test_repeated_parts_do_not_replace_the_correction_of_their_sum(store):

@@ -1,0 +1,11 @@
+# QJ4: The padding after a row that has waited is stored
+
+State: open
+
+Found by the independent tester `tables`, a model. A file with one future row with traffic and 13 later zeros had all of them stored.
+
+**Cause.** Since 960a3695, a retry takes no span of up to 15 minutes for padding.
+
+**Fix.** None yet. journal/experiments/finds/tables/FINDS.md proposes one.
+
+**Test.** tests/sources/test_open_waiting_bugs.py: `test_padding_after_a_row_that_has_waited_is_not_stored`, an expected failure.

@@ -1,0 +1,11 @@
+# QJ5: A source stops after a clock that was ahead is corrected
+
+State: open
+
+Found by the independent tester `tables`, a model. The feed refused each request, since `{{since}}` was after `{{now}}`, also after a restart.
+
+**Cause.** `get_position` returns the future end of a gap, and a failed live poll disables the catch-up.
+
+**Fix.** None yet. journal/experiments/finds/tables/FINDS.md proposes one.
+
+**Test.** tests/sources/test_open_waiting_bugs.py: `test_source_continues_after_a_clock_that_was_ahead_is_corrected`, an expected failure.
