@@ -180,12 +180,17 @@ def test_complete_timestamp_waits_until_every_block_has_a_backlog(store, is_post
     site.check_history()
 
 
-def test_live_post_does_not_move_the_complete_timestamp_past_a_queued_backlog(store):
+@pytest.mark.parametrize("is_posted", [True, False])
+def test_live_post_does_not_move_the_complete_timestamp_past_a_queued_backlog(store, is_posted):
     site = Site(store)
     history, before = site.loader.history, site.loader.history.complete_timestamp
-    for rows in (range(site.row_count, site.row_count + 200), [site.row_count + 200]):
-        site.post_readings(rows)
-        assert site.loader.load_recent_writes() and history.complete_timestamp == before
+    rows = range(site.row_count, site.row_count + 200)
+    site.post_readings(rows) if is_posted else import_readings(site, rows)
+    site.loader.load_recent_writes()
+    site.post_readings([site.row_count])
+    for load in (site.loader.load_recent_writes, site.loader.load_changes):
+        load()
+        assert history.complete_timestamp == before
     site.follow_store()
     assert history.complete_timestamp == get_time(site.row_count - 1)
 
@@ -359,14 +364,15 @@ def test_post_does_not_wait_for_a_build_that_waits_for_the_copy_of_its_block(sto
     site.check_history()
 
 
-def test_restart_during_a_build_loads_the_previous_file(store, monkeypatch):
+@pytest.mark.parametrize("target", ["history_queue.build_blocks", "history_file._write_array"])
+def test_restart_during_a_build_loads_the_previous_file(store, monkeypatch, target):
     site = Site(store)
-    monkeypatch.setattr(history_queue, "MIN_PARALLEL_READING_COUNT", 0)
     site.delete_readings(range(900, 910), ("a",))
     with monkeypatch.context() as patches:
-        patches.setattr(history_queue, "BuilderProcesses", Mock(side_effect=InterruptedError))
-        with pytest.raises(InterruptedError):
+        patches.setattr(f"splitcast.worker.{target}", Mock(side_effect=SystemExit))
+        with pytest.raises(SystemExit):
             site.follow_store()
+    monkeypatch.setattr(history_queue, "MIN_PARALLEL_READING_COUNT", 0)
     history = SiteHistory(site.parameters, DETECTOR_IDS, LINKS, None, PARTITION)
     site.loader = HistoryLoader(store, history)
     site.loader.load_first_blocks()

@@ -92,6 +92,7 @@ class HistoryFile:
         scope = block.parameters, block.detector_ids, block.aliases
         name = xxhash.xxh3_128_hexdigest(msgpack.encode(scope))
         self._data_path = state_directory / HISTORY_DIRECTORY / f"{name}.data"
+        self._partial_path = self._data_path.with_suffix(".partial")
         self.index_path = self._data_path.with_suffix(".index")
         self._mapped: tuple[io.FileIO, _Index] | None = None
         self._replaced_stamp: tuple[int, int] | None = None
@@ -180,7 +181,8 @@ class HistoryFile:
     def delete_files(self) -> None:
         """Existing mappings stay valid."""
         self._mapped = None
-        for path in () if self._is_read_only else (self.index_path, self._data_path):
+        paths = self.index_path, self._data_path, self._partial_path
+        for path in () if self._is_read_only else paths:
             with suppress(OSError):
                 path.unlink()
 
@@ -212,6 +214,8 @@ class HistoryFile:
         ) as new:
             new.truncate(0)
             _write_array(new, np.frombuffer(add_checksum(key + msgpack.encode(index)), "u1"), 0)
+        if previous is None:
+            self._partial_path.replace(self._data_path)
         path.replace(self.index_path)
         return file, index
 
@@ -225,12 +229,14 @@ class HistoryFile:
         return None
 
     def _create_file(self, rings: list[_Bytes]) -> tuple[io.FileIO, None]:
-        self.delete_files()
+        """The previous files stay valid while it is written."""
+        self._mapped = None
         self._data_path.parent.mkdir(mode=0o700, exist_ok=True)
+        self._partial_path.unlink(missing_ok=True)
         required = 2 * sum(map(len, rings)) + MIN_FREE_BYTES
         if shutil.disk_usage(self._data_path.parent).free < required:
             raise OSError(f"{self._data_path.parent} has under {required >> 20} MiB of free space")
-        file = _open_locked(self._data_path, os.O_RDWR | os.O_CREAT | os.O_EXCL)
+        file = _open_locked(self._partial_path, os.O_RDWR | os.O_CREAT | os.O_EXCL)
         file.truncate(PAGE_SIZE)  # a small block has no extent, and mmap rejects an empty file
         return file, None
 

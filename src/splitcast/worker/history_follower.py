@@ -97,6 +97,7 @@ class StoreFollower:
         with self.lock:
             # All writes up to the first are loaded or queued, and the known posts up to the second.
             self._loaded_version = self._recent_version = self.store.get_version()
+            self._unread_version = 0  # `complete_timestamp` stays until it is loaded or queued
             self._set_loaded_end(get_loadable_end())
             self._stored_indexes = self._list_stored_indexes()
 
@@ -124,6 +125,11 @@ class StoreFollower:
                         parts[block].append(part)
                 else:
                     is_complete = False
+            if parts and not is_complete:
+                # The other write may be a backlog, which these posts are about to overtake.
+                self._timestamp_limit = self.history.complete_timestamp or 0
+                self._unread_version = self._recent_version
+                self.update_timestamp_limit()
             if (not parts or self._add_posted_parts(parts)) and is_complete:
                 self._loaded_version = self._recent_version
             return self._loaded_version == self._recent_version
@@ -164,6 +170,7 @@ class StoreFollower:
             if times.start < max_start:
                 self._max_window_start = times.start
             self._set_loaded_end(end)
+            self.update_timestamp_limit()
             self.has_rewrite |= has_rewrite
             self._notify_queue(version)
 
@@ -269,6 +276,8 @@ class StoreFollower:
                     timestamps.append(min(block.latest_timestamp or 0, before))
                 else:
                     state.awaited_timestamp = 0
+            if self._loaded_version < self._unread_version:
+                timestamps.append(0)
             limit = max(limit or 0, min(timestamps)) if timestamps else None
             self._timestamp_limit = limit
             for history in self._list_histories():
