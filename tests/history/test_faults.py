@@ -290,17 +290,32 @@ def test_daily_dropout_between_counting_detectors_stays_masked(weekdays, first_d
     assert corridor.predict_served().values[3].min() > 25
 
 
-@pytest.mark.parametrize("is_confirmed", [False, True])
-def test_daily_dropout_from_the_first_day_is_masked_unless_it_is_confirmed(is_confirmed):
+@pytest.mark.parametrize("columns", [3, slice(3, 5)])
+@pytest.mark.parametrize("opening_s", [6 * HOUR_S, 5 * HOUR_S + 1800])
+def test_road_that_has_closed_every_night_since_its_first_reading_is_learned(columns, opening_s):
     corridor = Corridor()
-    for start in range(MONDAY + 9 * HOUR_S, corridor.end, DAY_S):
-        corridor.set_failure("zero", 3, start, start + 5 * HOUR_S)
-    flags = corridor.advance_to(NOON)
-    if is_confirmed:
-        corridor.confirm_level(detectors=("d3",), start="2024-01-01T00:00:00Z")
-        flags = corridor.history.get_detector_flags(NOON)
-    assert flags.get("stuck") == (None if is_confirmed else ["d3"])
-    assert (corridor.history.read_means(corridor.times) == 0).any() == is_confirmed
+    for midnight in range(MONDAY, corridor.end, DAY_S):
+        corridor.set_failure("zero", columns, midnight - 2 * HOUR_S, midnight + opening_s)
+    for hour in (11, 14, 17):
+        assert corridor.advance_to(NOON + hour * HOUR_S + 1200) == {}
+        assert corridor.history.read_means(np.array([corridor.now]))[0, 3] == 0
+
+
+def test_zeros_after_a_confirmation_are_undecided_up_to_the_earlier_level():
+    corridor = Corridor()
+    corridor.set_failure("zero", slice(3, 7), NOON)
+    corridor.advance_to(NOON)
+    corridor.confirm_level(detectors=corridor.ids, start="2024-01-11T06:00:00Z")
+    assert corridor.advance_to(NOON + 3 * HOUR_S) == {"undecided": list(corridor.ids[3:7])}
+    assert corridor.predict_served().upper[4].min() > 250
+
+
+def test_speed_that_freezes_again_is_stuck_unless_it_rests_at_that_value():
+    corridor = Corridor()
+    for day, speeds in enumerate([(97, 97), (99, 97), (101, 97)]):
+        start = FAILURE_TIME + day * DAY_S
+        corridor.speed[corridor.select_rows(start, start + 10 * HOUR_S), 3:5] = speeds
+    assert corridor.advance_to(start + 2 * HOUR_S) == {"stuck": ["d3"]}
 
 
 def test_standstill_in_an_event_is_closed_as_quickly_as_without_it():

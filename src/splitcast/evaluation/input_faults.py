@@ -28,6 +28,7 @@ FEED_OUTAGES = EpisodeRate(0.05, 600, 6 * HOUR_S)
 WRONG_READINGS = EpisodeRate(0.10, HOUR_S, DAY_S)
 MAX_FEED_DELAY_S = 600
 FAILURE_KINDS = ("silent", "zero", "constant", "dropout")  # the last is 0 at some hours of each day
+DROPOUT_START_S = 2 * DAY_S  # after the first reading
 MIN_DROPOUT_S, MAX_DROPOUT_S = 2 * HOUR_S, 12 * HOUR_S
 ADJACENT_FAULT_PROBABILITY = 0.2
 
@@ -60,7 +61,8 @@ def add_failures(manifest: Manifest, dataset: Dataset) -> tuple[Dataset, Boolean
     ):
         kind = FAILURE_KINDS[int(kind_random.integers(len(FAILURE_KINDS)))]
         indexes = np.arange(*rows.indices(dataset.row_count))
-        if kind == "dropout":
+        if kind == "dropout":  # which equals a nightly closure, unless the detector has counted
+            indexes = indexes[indexes * interval_s >= DROPOUT_START_S]
             phases_s = (indexes * interval_s + kind_random.integers(DAY_S)) % DAY_S
             indexes = indexes[phases_s < kind_random.integers(MIN_DROPOUT_S, MAX_DROPOUT_S)]
         cells = indexes[:, None], columns

@@ -158,7 +158,8 @@ def _compute_typical_bounds(history: History, origin: int) -> Floats:
     end_times, target = origin + history.grid.label_ends_s, history.parameters.target
     typical = compute_typical(history, end_times, MAX_SERVED_BIN_SHARE)
     if np.isnan(typical).any():
-        replace_nan(typical, round_readings(history, compute_typical(history, end_times), target))
+        exact = compute_typical(history, end_times, uses_earlier_levels=True)
+        replace_nan(typical, round_readings(history, exact, target))
     return round_geometrically(np.ascontiguousarray(typical.T), TYPICAL_RESOLUTION)
 
 

@@ -60,11 +60,12 @@ def compute_typical(
     quantity: Quantity | None = None,
     min_day_count: int = 0,
     separates_weekdays: bool = False,
+    uses_earlier_levels: bool = False,
 ) -> Floats:
     """Return [len(end_times), D]: the usual mean of the bin that ends at each time, or NaN.
 
-    It is a weighted mean of the same local time on earlier days, since the newest confirmed level.
-    Each day is first clipped to the
+    It is a weighted mean of the same local time on earlier days, since the newest confirmed level
+    unless `uses_earlier_levels`. Each day is first clipped to the
     spread of the days of the same type, which bounds the influence of any one of them. It is NaN
     where a single bin has more than `max_bin_share` of the weight, or where fewer than
     `min_day_count` days of the same type have readings, unless those have a fine resolution.
@@ -78,7 +79,7 @@ def compute_typical(
     offsets, kernel = grid.bin_s * distances, (radius + 1 - np.abs(distances)).astype(np.float32)
     bin_ends = np.add.outer(offsets, times)
     means = history.read_means(bin_ends, quantity)  # [bin, day, T, D]
-    if (level_starts := history.find_level_starts()).any():
+    if not uses_earlier_levels and (level_starts := history.find_level_starts()).any():
         means[bin_ends[..., None] <= level_starts] = np.nan
     presence = (means >= 0).astype(np.float32)
     coverage = _smooth_bins(presence, kernel)

@@ -13,6 +13,7 @@ from splitcast.history.ring import NO_ROW
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.causes import CAUSE_NAMES, Cause, Causes
 from splitcast.history.screening.closures import UNDECIDED_ZEROS_S
+from splitcast.history.screening.faults import MIN_STUCK_COUNT
 from splitcast.history.screening.occupancy import find_undecided_columns
 from splitcast.history.screening.rules import STOPPED_EVIDENCE, UNKNOWN_NOISE, UNUSUAL_ZERO_EVIDENCE
 from splitcast.history.screening.shifts import Shift
@@ -77,7 +78,7 @@ class FeedHealth:
         faults = screener.state.faults
         stop_ages_s = origin - screener.state.stop_times
         self.may_be_closed: Booleans = is_stopped & (stop_ages_s < UNDECIDED_ZEROS_S)
-        # [D] Speeds of 0 that may be a failure or a closure: the first ones, and those of an event.
+        # [D] Zeros that may be a failure or a closure, such as the first speeds of 0.
         self.may_be_dead: Booleans = (newest == Cause.PLANNED) & (readings.target == "speed")
         if self.may_be_dead.any():
             min_evidence = STOPPED_EVIDENCE if "flow" in readings.means else UNUSUAL_ZERO_EVIDENCE
@@ -86,6 +87,14 @@ class FeedHealth:
             last_row = np.array(min(self._stop_row, screened_stop_row) - 1)
             self.may_be_dead &= ~mark_periods(screener.periods, "closure", last_row, len(is_closed))
             self.may_be_closed |= self.may_be_dead
+        if readings.target == "flow" and (reference := screener.state.reference):
+            # No reference can prove or refute zeros at this hour.
+            is_unknown = np.isnan(reference.typical[(origin - interval_s) % DAY_S // HOUR_S])
+            if is_unknown.any():
+                is_unknown &= (newest == Cause.NONE) & (screener.state.last_values == 0)
+                is_unknown &= (faults.run_lengths > 1) & is_present.any(axis=0)
+                self.may_be_dead |= is_unknown & (readings.get_mean_values() >= MIN_STUCK_COUNT)
+                self.may_be_closed |= self.may_be_dead
         # [D] An occupancy is followed, although a fault would send the same.
         self.may_be_too_high = np.zeros_like(is_dead)
         if readings.target == "occupancy" and (reference := screener.state.reference):

@@ -65,9 +65,14 @@ def find_replaced_columns(
         is_omitted = (hour_causes >= FIRST_SUSPECT) & (hour_causes != Cause.IMPROBABLE)
         is_omitted |= hour_causes == Cause.PLANNED
         hour_values = np.where(is_omitted, np.nan, day_values[:rows_per_hour])
-        # Only a brief shift is learned.
+        # Only a brief shift is learned, and only the dead zeros of a detector's first day.
         variants = np.stack(
-            [hour_values, np.where(hour_causes == Cause.SHIFTED, np.nan, hour_values)], 1
+            [
+                hour_values,
+                np.where(hour_causes == Cause.SHIFTED, np.nan, hour_values),
+                np.where(hour_causes == Cause.DEAD, 0, hour_values),
+            ],
+            1,
         )
         changes = np.abs(average_present(variants) - values[index])
         is_kept = (changes <= MAX_MEAN_CHANGE * values[index]).any(axis=0)

@@ -33,7 +33,6 @@ class Faults(NamedTuple):
     closed_times: Integers  # Unix seconds of the last row in which its road was closed
     change_counts: Integers  # between its readings, up to MIN_CHANGE_COUNT
     run_lengths: Integers  # the readings in its ongoing run of one value
-    last_counts: Floats  # its last unmasked flow above 0
     has_remainder: Booleans  # it has sent a flow that is no multiple of the rows per hour
     multiple_counts: Integers  # of high flows since then that are
     is_rate: Booleans  # it sends vehicles per hour
@@ -41,7 +40,8 @@ class Faults(NamedTuple):
     is_speed_stuck: Booleans
     last_speeds: Floats
     speed_run_lengths: Integers  # the readings in the ongoing run of last_speeds
-    max_speed_run_lengths: Integers  # of the runs that have ended
+    max_speed_run_lengths: Integers  # of the runs that have ended, without single stuck ones
+    last_stuck_speeds: Floats  # of the last stuck run that has ended
 
     @property
     def has_varied(self) -> Booleans:
@@ -66,7 +66,7 @@ def create_faults(width: int) -> Faults:
     flags, counts = np.zeros(width, np.bool_), np.zeros(width, np.int64)
     values = np.zeros(width, np.float32)
     return Faults(
-        flags, counts, counts, counts, values, flags, counts, flags, flags, values, counts, counts
+        flags, counts, counts, counts, flags, counts, flags, flags, values, counts, counts, values
     )
 
 
@@ -133,17 +133,6 @@ def find_hourly_rates(
         multiple_counts=counts[-1].copy(),
         is_rate=is_rate[-1].copy(),
     )
-
-
-def find_sudden_stops(
-    last_counts: Floats, counts: Floats, is_faulty: Booleans, nearby: Integers
-) -> Booleans:
-    """Return where a large count was the last one before zeros, while a nearby detector counts.
-
-    That stands in for the reference of an hour that has none. Traffic that ends falls gradually.
-    """
-    is_counting = np.pad((counts > 0) & ~is_faulty, ((0, 0), (0, 1)))
-    return np.asarray((last_counts >= MIN_STUCK_COUNT) & is_counting[:, nearby].any(axis=2))
 
 
 def mark_run_starts(values: Floats, causes: Causes) -> Causes:

@@ -70,6 +70,7 @@ class DetectorRules:
         self._zero_nats = (
             reference.low / 2 if tolerances.is_count else NONCOUNT_ZERO_NATS * (reference.low > 0)
         )
+        self._zero_nats[np.isnan(reference.typical)] = 0  # the adjacent hours prove nothing
         routine_nats = -np.log(np.where(reference.zero_rate > 0, reference.zero_rate, np.nan))
         self._max_zero_nats = np.fmin(routine_nats, np.inf)
 

@@ -8,7 +8,7 @@ from functools import partial
 import numpy as np
 import xxhash
 
-from splitcast.history.periods import Period, find_newest_starts, mark_periods
+from splitcast.history.periods import Period, mark_periods
 from splitcast.history.ring import NO_ROW, Ring
 from splitcast.history.screening.carryover import (
     MEAN_FIELD,
@@ -38,7 +38,6 @@ from splitcast.history.screening.faults import (
     extend_faults,
     find_hourly_rates,
     find_initial_faults,
-    find_sudden_stops,
     mark_run_starts,
 )
 from splitcast.history.screening.occupancy import find_queues, get_full_value, replace_routine_zeros
@@ -188,7 +187,7 @@ class Screener:
             if end % day_rows == 0 and state.reference is not None:
                 rows = np.arange(end - day_rows, end)
                 has_lasting_drop = self._has_lasting_drop(end - day_rows, state)
-                summary = self._summarize_rows(rows, state.reference.ceiling, has_lasting_drop)
+                summary = self._summarize_rows(rows, state.reference, has_lasting_drop)
                 self._summaries[end // day_rows - 1] = summary
                 self.has_unsaved_days = True
             start = end
@@ -299,9 +298,14 @@ class Screener:
             shift = earlier if is_ongoing or age_s > MAX_SHIFT_HOURS * HOUR_S else None
         return shift is not None and shift.is_unit_sized and shift.get_offset() < 0
 
-    def _summarize_rows(self, rows: Integers, ceiling: Floats, has_lasting_drop: bool) -> Floats:
+    def _summarize_rows(
+        self, rows: Integers, reference: Reference, has_lasting_drop: bool
+    ) -> Floats:
         values = self._targets.read_rows(rows)
         causes = mark_run_starts(values, self.causes.read_rows(rows))
+        # The first readings of a detector that counts later in the day may be those of its night.
+        is_first_day = np.isnan(reference.typical).all(axis=0) & (values > 0).any(axis=0)
+        causes[(causes == Cause.DEAD) & is_first_day] = Cause.NONE
         if has_lasting_drop:  # the day would become the whole reference as the others expire
             causes[causes == Cause.SHIFTED] = Cause.PLANNED
         speeds = np.full_like(values, np.nan)
@@ -309,7 +313,7 @@ class Screener:
             sent = self._readings["speed"].read_rows(rows)
             is_learned = mark_run_starts(sent, self.speed_causes.read_rows(rows)) == Cause.NONE
             np.copyto(speeds, sent, where=is_learned)
-        return summarize_day(values, causes, speeds, ceiling)
+        return summarize_day(values, causes, speeds, reference.ceiling)
 
     def _begin_rows(
         self, row: int, state: ScreeningState, confirmations: list[Period]
@@ -553,15 +557,7 @@ class Screener:
             sent = self._targets.read_rows(range(start, stop))
             np.copyto(trusted, sent, where=is_planned[RECENT_ROWS:] & (sent > 0))
         if self._tolerances.is_count:
-            counts = fill_forward(trusted, trusted > 0, faults.last_counts)
-            faults = faults._replace(last_counts=counts[-1].copy())
             due_counts = np.minimum(typical, filled[:-1])
-            if (is_unknown := np.isnan(typical) & (trusted == 0)).any():
-                is_unknown &= (
-                    find_newest_starts(self.periods, "confirmed_level", start, self._width) == 0
-                )
-                is_unknown &= find_sudden_stops(counts[:-1], trusted, was_faulty, self.nearby)
-                np.copyto(due_counts, counts[:-1], where=is_unknown)
         elif flows := self._readings.get("flow"):
             due_counts = estimate_due_counts(flows, rows, self._rows_per_day, was_faulty)
         else:

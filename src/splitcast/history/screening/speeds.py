@@ -132,7 +132,8 @@ def find_stuck_speeds(
     A speed stays stuck until it changes. is_proven has those that find_speed_faults has found.
     Many sensors rest at one value in free flow, so such a run is stuck only if the occupancy shows
     a queue, or if it is far longer than the detector's earlier runs, or lasts a day. A feed in
-    which most speeds have never varied states nominal ones.
+    which most speeds have never varied states nominal ones. A stuck run counts as an earlier one
+    only if the previous stuck one had the same speed, at which the sensor may rest.
     """
     speeds = readings["speed"].read_rows(rows).astype(np.float32)
     is_present = (speeds > 0) & ~find_empty_intervals(readings, rows)
@@ -140,27 +141,39 @@ def find_stuck_speeds(
     is_start = is_present & (speeds != filled[:-1])
     lengths = sum_runs(is_present.astype(np.int64), is_start, faults.speed_run_lengths)
     ended_lengths = np.concatenate([faults.speed_run_lengths[None], lengths[:-1]]) * is_start
-    max_lengths = np.maximum(
-        accumulate_rows(np.maximum, ended_lengths), faults.max_speed_run_lengths
-    )
     is_long = is_present & (lengths > count_stuck_rows(interval_s))
-    if is_long.any():
-        is_long &= speeds >= (1 - MAX_CONSTANT_DEVIATION) * free_speeds
+    is_long &= speeds >= (1 - MAX_CONSTANT_DEVIATION) * free_speeds
+    is_dense = np.zeros_like(is_long)
+    if is_long.any() and (occupancies := readings.get("occupancy")):
+        span = range(rows.start - 1, rows.stop)
+        is_dense = occupancies.read_rows(span) >= QUEUE_OCCUPANCY * full_occupancy
+        is_dense = is_dense[1:] & is_dense[:-1]
+    is_stuck = extend_faults(is_proven, ~is_start, faults.is_speed_stuck)
+    while True:  # a stuck run depends on the earlier ones
+        is_stuck_end = is_start & is_stuck[:-1]
+        stuck_speeds = faults.last_stuck_speeds[None]
+        learned_lengths = ended_lengths.copy()
+        if is_stuck_end.any():
+            stuck_speeds = fill_forward(filled[:-1], is_stuck_end, faults.last_stuck_speeds)
+            learned_lengths[is_stuck_end & (filled[:-1] != stuck_speeds[:-1])] = 1
+        max_lengths = accumulate_rows(np.maximum, learned_lengths)
+        np.maximum(max_lengths, faults.max_speed_run_lengths, out=max_lengths)
+        if not is_long.any():
+            break
         has_varied = max_lengths > 0
         is_measured = 2 * has_varied.sum(axis=1) > (lengths > 0).sum(axis=1)
-        is_refuted = has_varied & (lengths > MAX_RUN_FACTOR * max_lengths)
+        is_refuted = is_dense | (has_varied & (lengths > MAX_RUN_FACTOR * max_lengths))
         is_refuted |= (has_varied | is_measured[:, None]) & (lengths > DAY_S // interval_s)
-        if occupancies := readings.get("occupancy"):
-            span = range(rows.start - 1, rows.stop)
-            is_dense = occupancies.read_rows(span) >= QUEUE_OCCUPANCY * full_occupancy
-            is_refuted |= is_dense[1:] & is_dense[:-1]
-        is_proven = is_proven | (is_long & is_refuted)
-    is_stuck = extend_faults(is_proven, ~is_start, faults.is_speed_stuck)
+        found = extend_faults(is_proven | (is_long & is_refuted), ~is_start, faults.is_speed_stuck)
+        if np.array_equal(found, is_stuck):
+            break
+        is_stuck = found
     return is_stuck, faults._replace(
         is_speed_stuck=is_stuck[-1].copy(),
         last_speeds=filled[-1].copy(),
         speed_run_lengths=lengths[-1].copy(),
         max_speed_run_lengths=max_lengths[-1].copy(),
+        last_stuck_speeds=stuck_speeds[-1].copy(),
     )
 
 
