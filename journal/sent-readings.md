@@ -19,6 +19,7 @@ a difference in `group_size` members hides each of them, which lets a late feed 
 
 Two parts of the first version were replaced. It blocked all sent times when the origin went back, although unchanged readings give the same value. And it kept the live versions only in memory, so a restart allowed a second one.
 A tester then found that it took pools without digests for unchanged ([QH2](bugs/bug-qh2-pools-without-digests.md)). They are now blocked, so an upgrade from 0.7.0 withholds the past that it has sent.
+The same tester showed that a large correction also changes the times before it, through the detector's levels ([QH6](bugs/bug-qh6-correction-changes-earlier-times.md)). The backtests and the CPU times below predate that fix.
 
 ## Cost
 Backtests with and without the change: one seed, interleaved ownership, the first 30 days of METR-LA (speed, `low_count = 0`) and 25 of AMSTERDAM (flow), 1,500 initial updates, the middle span. Cells are the joint MAE at 15, 30 and 60 minutes.

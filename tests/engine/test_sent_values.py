@@ -134,6 +134,17 @@ def test_correction_in_the_oldest_day_gives_no_time_a_second_value():
     assert np.abs(second - first)[second.any(axis=2)].max() < 0.03
 
 
+@pytest.mark.parametrize(("row_count", "is_withheld"), [(1, False), (DAY_ROWS, True)])
+def test_correction_that_moves_the_levels_withholds_the_earlier_times_too(row_count, is_withheld):
+    site, stop = Site(), FIRST_ROW - 30
+    before = site.encode_past()
+    change_first_detector(site, "correction", slice(stop - row_count, stop))
+    after = site.encode_past()
+    times = [time for time in before if time < get_time(2 * DAY_ROWS) and before[time].all()]
+    sent_counts = sum(after[time].any(axis=1).astype(int) for time in times)
+    assert times and sorted(sent_counts) == [0 if is_withheld else len(times), len(times)]
+
+
 @pytest.mark.parametrize("is_corrected", [False, True])
 def test_site_without_neighbors_keeps_the_digests_for_their_return(is_corrected):
     site = Site()

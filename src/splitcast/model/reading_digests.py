@@ -8,11 +8,13 @@ import numpy as np
 
 from splitcast.history.history import History
 from splitcast.history.screened_readings import PAST_AGE_S
+from splitcast.model.levels import summarize_window
 from splitcast.model.window import QUANTITIES
 from splitcast.schema.arrays import Integers
 from splitcast.schema.time_grid import DAY_S, HOUR_S
 
 RECENT_SPAN_S = 2 * HOUR_S  # of the readings before an origin that its recent digest covers
+LEVEL_CODE_COUNT = 2 * len(QUANTITIES)
 _MODULUS = 2**24 - 3  # a prime, below which float32 is exact
 _WEIGHT_MODULUS, _WEIGHT_FACTOR = 4093, 1103  # a prime, and a step that permutes its residues
 
@@ -38,6 +40,16 @@ def compute_day_digests(history: History, days: range, end_time: int) -> Integer
         if stop < kept_until:
             results[key] = day_digests
     return digests
+
+
+def compute_level_codes(history: History) -> Integers:
+    """Return [LEVEL_CODE_COUNT, D]: 1,000 times the logarithm of each of the model's levels."""
+    levels = np.ones((len(QUANTITIES), 2, len(history.detector_ids)))
+    for index, quantity in enumerate(QUANTITIES):
+        if history.has_quantity(quantity):
+            levels[index] = summarize_window(history, quantity).compute_levels()
+    codes: Integers = np.rint(1000 * np.log(levels)).astype(np.int64)
+    return codes.reshape(LEVEL_CODE_COUNT, -1)
 
 
 def _compute_digests(history: History, end_times: Integers) -> Integers:

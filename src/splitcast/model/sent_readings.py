@@ -4,7 +4,8 @@ Two values of one pool and time would differ by those members alone. So one chun
 
 - For the readings before its **sealed time**, 1 to 2 hours before the present, a saved digest per
   detector and day. A reading is an input of all later times, if only through their profile. So a
-  change of a digest blocks the detector's pools from that day to the last sent origin.
+  change of a digest blocks the detector's pools from that day to the last sent origin. If it
+  has also moved the detector's levels, which scale the inputs of every time, it blocks them all.
 - For each later origin, in memory, the digests of each live version. A further version leaves only
   if it differs from each in no member, or in enough to hide each other. Training rows get live
   channels only once their time is sealed, which compares the versions with the readings of then.
@@ -21,8 +22,10 @@ from splitcast.history.history import History
 from splitcast.history.site_history import SiteHistory
 from splitcast.model.pool_ledger import PoolLedger, hash_name
 from splitcast.model.reading_digests import (
+    LEVEL_CODE_COUNT,
     RECENT_SPAN_S,
     compute_day_digests,
+    compute_level_codes,
     compute_recent_digests,
 )
 from splitcast.model.site_layout import ChunkLayout
@@ -31,6 +34,8 @@ from splitcast.schema.time_grid import DAY_S, HOUR_S
 
 SEALED_AGE_S = RECENT_SPAN_S - HOUR_S  # at least; the sealed time advances once an hour
 _UNKNOWN = -1  # in a saved table: the sealed time of a new detector, or a day outside the window
+MAX_LEVEL_CHANGE = 20  # in the unit of the codes: 2%
+_LEVEL_ROWS, _RING_START = slice(2, 2 + LEVEL_CODE_COUNT), 2 + LEVEL_CODE_COUNT
 _NEVER = np.iinfo(np.int64).max
 
 # Takes the labels of the pools, and the detectors that differ. Returns the exposed pools' members.
@@ -43,7 +48,7 @@ class _LiveVersion(NamedTuple):
 
 
 class SentReadings:
-    """The saved table has the rows: the detector's hash, its sealed time, and a ring of days."""
+    """The saved table's rows are a detector's hash, sealed time and levels, and a ring of days."""
 
     def __init__(self, chunk: ChunkLayout, index: int, ledger: PoolLedger) -> None:
         self._chunk, self._index, self._ledger = chunk, index, ledger
@@ -53,7 +58,9 @@ class SentReadings:
 
     def load_table(self, columns: Mapping[int, Integers]) -> None:
         """`columns` has the columns of all chunks' saved tables, by hash."""
-        row_count = max((len(columns[x]) for x in self._hashes.tolist() if x in columns), default=2)
+        row_count = max(
+            (len(columns[x]) for x in self._hashes.tolist() if x in columns), default=_RING_START
+        )
         self._table = np.full((row_count, len(self._hashes)), _UNKNOWN, np.int64)
         self._table[0] = self._hashes
         for index, key in enumerate(self._hashes.tolist()):
@@ -172,14 +179,26 @@ class SentReadings:
 
         for saved_time in set(saved[1].tolist()) - {_UNKNOWN}:
             days, digests = read_digests(saved_time)
-            expected = saved[2 + days % (len(saved) - 2)]
+            expected = saved[_RING_START + days % (len(saved) - _RING_START)]
             is_changed = (digests != expected) & (expected != _UNKNOWN)
-            is_changed &= (days > saved_time // DAY_S - (len(saved) - 2))[:, None]
+            is_changed &= (days > saved_time // DAY_S - (len(saved) - _RING_START))[:, None]
             times = np.where(is_changed, days[:, None] * DAY_S, _NEVER).min(axis=0, initial=_NEVER)
             starts = np.where(saved[1] == saved_time, times, starts)
         days, digests = read_digests(sealed_time)
-        table = np.full((2 + row_count, len(self._hashes)), _UNKNOWN, np.int64)
-        table[0], table[1], table[2 + days % row_count] = self._hashes, sealed_time, digests
+        table = np.full((_RING_START + row_count, len(self._hashes)), _UNKNOWN, np.int64)
+        table[0], table[1], table[_RING_START + days % row_count] = (
+            self._hashes,
+            sealed_time,
+            digests,
+        )
+        table[_LEVEL_ROWS], has_changed = saved[_LEVEL_ROWS], starts != _NEVER
+        if has_changed.any() or (saved[1] != sealed_time).any():
+            levels = self._gather_columns(history, LEVEL_CODE_COUNT, compute_level_codes)
+            has_moved = np.abs(levels - saved[_LEVEL_ROWS]).max(axis=0) > MAX_LEVEL_CHANGE
+            starts[has_changed & has_moved] = 0
+            # Small changes add up until the next sealed time.
+            is_renewed = (has_changed & has_moved) | (saved[1] != sealed_time)
+            table[_LEVEL_ROWS] = np.where(is_renewed, levels, saved[_LEVEL_ROWS])
         if not np.array_equal(table, saved):
             self._table = table
             self._ledger.set_digests(self._index, table)
