@@ -19,7 +19,7 @@ a difference in `group_size` members hides each of them, which lets a late feed 
 
 Two parts of the first version were replaced. It blocked all sent times when the origin went back, although unchanged readings give the same value. And it kept the live versions only in memory, so a restart allowed a second one.
 A tester then found that it took pools without digests for unchanged ([QH2](bugs/bug-qh2-pools-without-digests.md)). They are now blocked, so an upgrade from 0.7.0 withholds the past that it has sent.
-The same tester showed that a large correction also changes the times before it, through the detector's levels ([QH6](bugs/bug-qh6-correction-changes-earlier-times.md)). The backtests and the CPU times below predate that fix.
+The same tester showed that a large correction also changes the times before it, through the detector's levels ([QH6](bugs/bug-qh6-correction-changes-earlier-times.md)). The backtests below predate that fix.
 
 ## Cost
 Backtests with and without the change: one seed, interleaved ownership, the first 30 days of METR-LA (speed, `low_count = 0`) and 25 of AMSTERDAM (flow), 1,500 initial updates, the middle span. Cells are the joint MAE at 15, 30 and 60 minutes.
@@ -39,5 +39,5 @@ joint training then lowers the error by 0.0% instead of 0.8% on METR-LA, and by 
 `splitcast leakage` on PEMS04, with 1,500 updates instead of 48,000: the attack with the known encoder lowers the neighbor's error from 20.27 to 17.67, against 18.0 in the published full run.
 The attack with known pools removes 4.0% for `35% dead for days`, against 3.5%. The command does not apply the comparison to the rows that it attacks, so it shows only that nothing else has changed much. It was not rerun without the change.
 
-At 50 detectors with minutes of flow and speed, the comparison takes 0.4 ms of CPU time per new minute, 1.7 ms at most at an hourly seal, and 3 ms at the start, on a busy machine. The digests add 12 KB to the model state.
+At 50 detectors with minutes of flow and speed, the comparison takes 0.7 ms of CPU time per new minute, 2.8 ms at most at an hourly seal, and 11 ms at the start, on a busy machine. The digests add 15 KB to the model state.
 A hub was not measured; both figures grow with the blocks that have sent detectors.
