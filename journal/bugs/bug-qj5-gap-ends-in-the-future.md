@@ -1,11 +1,13 @@
 # QJ5: A source stops after a clock that was ahead is corrected
 
-State: open
+State: fixed
 
 Found by the independent tester `tables`, a model. The feed refused each request, since `{{since}}` was after `{{now}}`, also after a restart.
 
 **Cause.** `get_position` returns the future end of a gap, and a failed live poll disables the catch-up.
 
-**Fix.** None yet. journal/experiments/finds/tables/FINDS.md proposes one.
+**Fix.** The position of live polls is never after the present.
 
-**Test.** tests/sources/test_open_waiting_bugs.py: `test_source_continues_after_a_clock_that_was_ahead_is_corrected`, an expected failure.
+**Cost.** None.
+
+**Test.** tests/sources/test_open_waiting_bugs.py: `test_source_continues_after_a_clock_that_was_ahead_is_corrected`.

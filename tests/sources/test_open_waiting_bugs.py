@@ -32,7 +32,6 @@ def test_waiting_records_of_a_replaced_file_are_stored(site, directory):
     assert site.get_flows() == {(0, "a"): 5, (1, "a"): 5}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="QJ2: a URL records no repetition")
 def test_held_record_replaces_no_value_that_a_later_reply_has_repeated(site):
     replies = {"/table": format_table()}
     with run_feed_server(lambda request: format_reply(replies[request.path])) as feed:
@@ -57,7 +56,6 @@ def test_stored_file_of_an_old_record_version_does_not_wait_after_a_restart(site
     assert "source_waiting" not in list_codes(read_all_files(site))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="QJ4: a retry finds no padding")
 def test_padding_after_a_row_that_has_waited_is_not_stored(site, directory, wall_clock):
     rows = "".join(f"{START + 60 * minute},a,{5 * (minute == 1)}\n" for minute in range(1, 15))
     write_file(directory, "hour.csv", format_csv(5) + rows, 0)
@@ -97,7 +95,6 @@ def fill_gap(site, wall_clock, clock_error_s=0, gap_replies=()):
     return len(site.get_flows())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="QJ5: a gap may end in the future")
 def test_source_continues_after_a_clock_that_was_ahead_is_corrected(site, wall_clock):
     assert fill_gap(site, wall_clock, clock_error_s=86_400) == 300
 

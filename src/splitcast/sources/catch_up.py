@@ -50,7 +50,8 @@ class CatchUp:
 
     def get_position(self) -> int:
         """Return the time from which live polls continue, or 0 before the first reading."""
-        return max([self.progress.timestamp, *(end for _, end in self.progress.gaps)])
+        now = int(time.time())  # a gap may have been saved while the clock was ahead
+        return max([self.progress.timestamp, *(min(end, now) for _, end in self.progress.gaps)])
 
     def compute_since(self, timestamp: int) -> int:
         since = timestamp - self._reader.settings.overlap

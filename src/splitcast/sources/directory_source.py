@@ -48,7 +48,7 @@ class DirectoryPuller:
         self._scan_count, self._caught_up_time = 0, time.monotonic()
         self._read_duration_s = WRITE_DURATION_S  # of the last readable file
         self._uninspected: list[FileVersion] = []  # which may be site tables
-        self._released_files: set[FileVersion] = set()  # which are queued after a wait
+        self._released_files: set[FileVersion] = set()  # which are queued after their zeros waited
         self._waits: dict[FileVersion, Wait] = {}
         # By code, and then by file in the order of their monotonic retry times
         self._failures: defaultdict[str, dict[FileVersion, tuple[float, SourceError]]] = (
@@ -114,7 +114,8 @@ class DirectoryPuller:
         for file, wait in list(self._waits.items()):
             if self._reader.has_wait_ended(wait):
                 del self._waits[file]
-                self._released_files.add(file)
+                if wait.has_only_zeros():
+                    self._released_files.add(file)
                 heapq.heappush(self._queue, (_Priority.BACKLOG, 0, file.modification_time, file))
         if self._queue:
             return

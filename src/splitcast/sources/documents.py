@@ -50,9 +50,13 @@ class Wait(NamedTuple):
 
     valid_time: float  # the Unix time of the first row in the future, or inf
     table_change_count: int | None  # of the site table that some records do not fit
+    has_traffic: bool = False  # in any row in the future
 
     def has_future_rows(self) -> bool:
         return self.valid_time < math.inf
+
+    def has_only_zeros(self) -> bool:
+        return self.has_future_rows() and not self.has_traffic
 
     def needs_table(self) -> bool:
         return self.table_change_count is not None
@@ -92,7 +96,7 @@ class DocumentReader:
         """Return None if the input is finished: each row is accepted, or can never become valid.
 
         A row of an unknown detector is finished, since the source restarts with a new detector.
-        With `is_retry`, the accepted rows may be earlier ones of those that have waited.
+        With `is_retry`, the accepted rows may be earlier ones of the zeros that have waited.
         """
         now, valid_time = time.time(), math.inf
         for item in results:
@@ -100,10 +104,11 @@ class DocumentReader:
             valid_time = min(
                 valid_time, item.findings.future_rows.get_valid_time(follows_readings, now)
             )
+        has_traffic = any(item.findings.future_rows.has_traffic for item in results)
         if any(item.findings.unmatched_records for item in results):
             self.needs_table = True
-            return Wait(valid_time, self.sites.change_count)
-        return Wait(valid_time, None) if valid_time < math.inf else None
+            return Wait(valid_time, self.sites.change_count, has_traffic)
+        return Wait(valid_time, None, has_traffic) if valid_time < math.inf else None
 
     def has_wait_ended(self, wait: Wait) -> bool:
         has_new_table = wait.table_change_count not in (None, self.sites.change_count)

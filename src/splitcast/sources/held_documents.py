@@ -121,7 +121,8 @@ class HeldDocuments:
             self._drop_entry(name, poll)
             return
         poll.records_repetitions = True
-        entry.wait = reader.find_wait(poll.results, is_retry=True)
+        is_retry = entry.wait is None or entry.wait.has_only_zeros()
+        entry.wait = reader.find_wait(poll.results, is_retry)
         if entry.wait is None:
             self._remove_entry(name)
             poll.deleted_names.append(name)

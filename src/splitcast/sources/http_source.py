@@ -123,6 +123,7 @@ class UrlPuller:
         """Future rows are not held. They may be placeholders, which a later reply replaces."""
         if wait := self._reader.find_wait(poll.results):
             self._held.hold_document(poll, wait._replace(valid_time=math.inf))
+        poll.records_repetitions |= bool(self._held)  # a held record must not replace these values
         return poll
 
     def _complete_poll(self, poll: Poll) -> Poll:
