@@ -34,7 +34,7 @@ from splitcast.worker.history_builder import (
 from splitcast.worker.history_file import delete_other_files
 from splitcast.worker.history_follower import Candidate, StoreFollower
 from splitcast.worker.history_queue import LOADING_THREAD_COUNT, HistoryQueue, Verifications
-from splitcast.worker.history_reader import list_chunk_indexes
+from splitcast.worker.history_reader import get_loadable_end, list_chunk_indexes
 from splitcast.worker.screening_file import ScreeningFile
 
 # The engine ends a deferral before this time, unless it is idle or overloaded. Otherwise each pass
@@ -234,7 +234,8 @@ class HistoryLoader(StoreFollower):
 
     def plan_retention(self, retention_days: int) -> Iterator[Operation]:
         """Age is relative to the newest reading too, so that a wrong clock deletes nothing."""
-        newest = min(self.history.latest_timestamp or 0, int(time.time()))
+        now = int(time.time())  # the history may still be loading, so the store gives the reading
+        newest = min(self.store.get_latest_timestamp(get_loadable_end()) or 0, now)
         day_count = max(retention_days, self.history.parameters.history_days + 1)
         planner = ChangePlanner(self.store, len(self.history.detector_ids))
         before = max(newest - day_count * DAY_S, 0)

@@ -13,7 +13,8 @@ from splitcast.storage.readings import appendices, packing, records
 from splitcast.storage.readings.changes import ChangePlanner, plan_post, run_operations
 from splitcast.storage.readings.operations import RequestRecord, RestoreRecords, StoreReadings
 from splitcast.storage.readings.store import MAX_USED_SHARE, ReadingStore, compute_map_size
-from tests.support.readings import START, create_block, create_flows, get_cells
+from splitcast.worker.history_loader import HistoryLoader
+from tests.support.readings import START, create_block, create_flows, create_parameters, get_cells
 
 DAY_S = 86_400
 DETECTOR_IDS = tuple(f"d{number}" for number in range(500))
@@ -166,3 +167,14 @@ def test_posts_leave_disk_space_for_a_finalization(store, monkeypatch):
     run_plan(store, "plan_deletion", None, None, None)
     run_plan(store, "plan_finalization", store.list_changes(), START)
     store.require_capacity(post)
+
+
+def test_retention_does_not_wait_for_the_history(store, clock):
+    store.write_block(create_block(range(0, 20 * 1440, 32), flow=1), imported=False)
+    clock.now += 20 * DAY_S
+    history = SimpleNamespace(
+        latest_timestamp=None, detector_ids="a", parameters=create_parameters(history_days=7)
+    )
+    operations = HistoryLoader.plan_retention(SimpleNamespace(store=store, history=history), 10)
+    run_operations(store.apply_operation, operations)
+    assert not get_cells(*store.read_blocks(end=START + 9 * DAY_S))
