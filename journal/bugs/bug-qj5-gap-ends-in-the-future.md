@@ -6,7 +6,7 @@ Found by the independent tester `tables`, a model. The feed refused each request
 
 **Cause.** `get_position` returns the future end of a gap, and a failed live poll disables the catch-up.
 
-**Fix.** The position of live polls is never after the present.
+**Fix.** The position of live polls is never after the present. That alone passed the test but not the script, since the catch-up first requested a day of future windows. So a gap also ends at the present, or at the newest reading if that is later.
 
 **Cost.** None.
 

@@ -71,7 +71,10 @@ class CatchUp:
         return self._retry_time if self.progress.gaps else None
 
     def fetch_piece(self) -> Poll:
-        self._pieces = self._pieces or self._iterate_window(self.progress.gaps[0])
+        # Live polls cover what follows both the present and the newest reading.
+        limit = max(int(time.time()), self.progress.timestamp)
+        start, end = self.progress.gaps[0]
+        self._pieces = self._pieces or self._iterate_window((min(start, limit), min(end, limit)))
         if poll := next(self._pieces, None):
             return poll
         self._pieces = None
