@@ -6,7 +6,7 @@ Found by the independent tester `operator`, a model, with `operator/daily_dropou
 
 **Cause.** Recurring zeros were expected, whether they had been judged dead or closed. Also, a day's summary had the zeros before a run's proof, and its rate of zeros included the dead ones, so each day weakened the next proof.
 
-**Fix.** Zeros do not recur into the reference at an hour that had 2 dropouts in the last 6 days, while a nearby detector counted. A summary omits the whole of a stuck or dead run.
+**Fix.** Zeros do not recur into the reference at an hour that had 2 dropouts in the last 6 days, while a nearby detector counted. A summary omits the whole of a dead run.
 
 **Cost.** A single detector that really closes on 3 or more days of a week, beside an open road, stays `stuck` and `undecided` at those hours until it is confirmed by name. Weekend and weekly closures are learned as before.
 

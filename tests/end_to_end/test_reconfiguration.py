@@ -36,6 +36,9 @@ def cluster(tmp_path_factory):
 def sites(cluster):
     """The two sites. After each test both must train jointly again, with the same model."""
     cluster.wait_until_connected()
+    wait_until_mode(cluster.sites["a"], "joint")
+    if "a0" in cluster.get_forecast("a")["forecasts"]:  # or a's pools have lost a member
+        wait_until_mode(cluster.sites["b"], "joint")
     statuses = {site_id: cluster.get_status(site_id) for site_id in cluster.site_ids}
     yield list(cluster.sites.values())
     for site_id, previous in statuses.items():
@@ -152,6 +155,7 @@ def test_own_detectors_change_without_a_manifest_and_without_interrupting_the_ed
     for member in sites:
         wait_for_increase(cluster, member.site_id, "gradients_applied", 2)
         assert wait_until_connected(member)
+    assert wait_until_mode(site, "joint")
     assert diagnose_neighbor(neighbor) == diagnose_neighbor(site) == "fresh"
     run_site_command("join", site, cluster.directory / "region.toml")  # which lacks the change
     assert (
@@ -168,7 +172,8 @@ def test_doctor_names_a_manifest_mismatch(cluster, sites):
     )
     run_site_command("join", sites[0], manifest_path)
     wait_until(lambda: [diagnose_neighbor(site) for site in sites] == ["manifest_mismatch"] * 2)
-    wait_until_mode(sites[1], "local_only")
+    for site in sites:
+        wait_until_mode(site, "local_only")
     run_site_command("join", sites[1], manifest_path)
 
 

@@ -310,6 +310,13 @@ def test_zeros_after_a_confirmation_are_undecided_up_to_the_earlier_level():
     assert corridor.predict_served().upper[4].min() > 250
 
 
+def test_speed_site_learns_that_a_sensor_rests_every_night():
+    corridor = Corridor(MONDAY + 25 * DAY_S, "speed", 8)
+    corridor.speed[corridor.times % DAY_S < 4 * HOUR_S, 3] = 104
+    corridor.advance_to(corridor.end)
+    assert corridor.history.get_suspect_spans("d3", corridor.end - DAY_S, corridor.end) == []
+
+
 def test_speed_that_freezes_again_is_stuck_unless_it_rests_at_that_value():
     corridor = Corridor()
     for day, speeds in enumerate([(97, 97), (99, 97), (101, 97)]):

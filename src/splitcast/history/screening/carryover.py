@@ -61,7 +61,9 @@ def find_replaced_columns(
         hour = int(hours[index])
         rows = range(hour * rows_per_hour, (hour // HOURS + 1) * HOURS * rows_per_hour)
         day_values = readings.read_rows(rows).astype(np.float32)
-        hour_causes = mark_run_starts(day_values, causes.read_rows(rows))[:rows_per_hour]
+        hour_causes = mark_run_starts(day_values, causes.read_rows(rows), Cause.DEAD)[
+            :rows_per_hour
+        ]
         is_omitted = (hour_causes >= FIRST_SUSPECT) & (hour_causes != Cause.IMPROBABLE)
         is_omitted |= hour_causes == Cause.PLANNED
         hour_values = np.where(is_omitted, np.nan, day_values[:rows_per_hour])

@@ -135,9 +135,9 @@ def find_hourly_rates(
     )
 
 
-def mark_run_starts(values: Floats, causes: Causes) -> Causes:
-    """Return causes, in which a stuck or dead run includes the equal readings before its proof."""
-    is_proven = (causes == Cause.STUCK) | (causes == Cause.DEAD)
+def mark_run_starts(values: Floats, causes: Causes, cause: np.uint8) -> Causes:
+    """Return causes, in which a run of cause includes the equal readings before its proof."""
+    is_proven = causes == cause
     if not len(columns := np.flatnonzero(is_proven.any(axis=0))):
         return causes
     values, own, is_proven = (item[::-1, columns] for item in (values, causes, is_proven))

@@ -302,7 +302,8 @@ class Screener:
         self, rows: Integers, reference: Reference, has_lasting_drop: bool
     ) -> Floats:
         values = self._targets.read_rows(rows)
-        causes = mark_run_starts(values, self.causes.read_rows(rows))
+        # The first readings of a stuck run stay, and teach that a detector rests at one value.
+        causes = mark_run_starts(values, self.causes.read_rows(rows), Cause.DEAD)
         # The first readings of a detector that counts later in the day may be those of its night.
         is_first_day = np.isnan(reference.typical).all(axis=0) & (values > 0).any(axis=0)
         causes[(causes == Cause.DEAD) & is_first_day] = Cause.NONE
@@ -311,7 +312,9 @@ class Screener:
         speeds = np.full_like(values, np.nan)
         if self._has_speeds():
             sent = self._readings["speed"].read_rows(rows)
-            is_learned = mark_run_starts(sent, self.speed_causes.read_rows(rows)) == Cause.NONE
+            is_learned = (
+                mark_run_starts(sent, self.speed_causes.read_rows(rows), Cause.STUCK) == Cause.NONE
+            )
             np.copyto(speeds, sent, where=is_learned)
         return summarize_day(values, causes, speeds, reference.ceiling)
 
