@@ -291,6 +291,7 @@ def test_undo_that_is_followed_in_parts_keeps_a_lasting_fault_masked(store, has_
 
     run_operations(apply_and_follow, ChangePlanner(store, 1).plan_reversal(change, True))
     assert has_live_feed or site.loader.history.latest_timestamp < get_time(4 * DAY_ROWS)
+    assert has_live_feed or not site.loader.has_lasting_screening()
     site.follow_store()
     assert site.loader.history.get_detector_flags(get_time(site.row_count))["implausible"] == ["a"]
 
@@ -341,9 +342,13 @@ def test_other_blocks_get_their_readings_back_when_a_misdated_one_is_deleted(sto
     site.post_readings([row], "a")
     site.follow_store()
     assert site.loader.history.blocks[1].latest_timestamp is None
+    assert len(site.list_files()) == 2
     site.delete_readings(range(row, row + 1), None)
     site.row_count = row_count
     site.follow_store()
+    site.post_readings([row_count])
+    site.follow_store()
+    assert site.loader.has_lasting_screening()
     site.check_history()
 
 

@@ -1,5 +1,6 @@
 """The bookkeeping of one block of the history: its file, and the readings that it still lacks."""
 
+import math
 import time
 from dataclasses import dataclass, field
 
@@ -13,7 +14,7 @@ from splitcast.worker.history_file import HistoryFile
 
 SAVE_PERIOD_S = 2 * HOUR_S  # of readings, which a restart must screen again
 MIN_SAVE_PERIOD_S = 60.0  # of the clock, for a replay
-REFILL_TIMEOUT_S = 600.0  # without a newer reading, after which no undo is in progress
+REFILL_TIMEOUT_S = 1800.0  # within which an undo has restored the deleted days
 
 
 @dataclass
@@ -36,7 +37,7 @@ class BlockState:
     is_building: bool = False
     has_failed_builder: bool = False  # so the next build runs in the worker
     former_timestamp: int = 0  # its newest reading before a deletion of days, until it is reached
-    refill_state: tuple[int, float] = 0, 0.0  # its newest one since, and a monotonic deadline
+    refill_deadline: float | None = None  # monotonic; set by the first queued rows since then
     needs_save: bool = False
     saved_timestamp: int | None = None  # its latest_timestamp at the last save
     save_time: float = -MIN_SAVE_PERIOD_S  # monotonic
@@ -56,23 +57,27 @@ class BlockState:
     @property
     def is_refilling(self) -> bool:
         """Whether its screening may be that of old days, which an undo is restoring first."""
-        return bool(self.former_timestamp) and time.monotonic() < self.refill_state[1]
+        return bool(self.former_timestamp) and time.monotonic() < (
+            self.refill_deadline or -math.inf
+        )
 
     def observe_replacement(self, block: History, other: History, window: range) -> None:
         """Remember the newest reading of `block` if `other` lacks over a day before it."""
         latest = block.latest_timestamp or 0
         if latest >= window.start and (other.latest_timestamp or 0) < latest - DAY_S:
-            self.former_timestamp = max(self.former_timestamp, latest)
+            self.former_timestamp, self.refill_deadline = max(self.former_timestamp, latest), None
+
+    def observe_queued_rows(self) -> None:
+        if self.former_timestamp and self.refill_deadline is None:
+            self.refill_deadline = time.monotonic() + REFILL_TIMEOUT_S
 
     def observe_refill(self, latest: int | None) -> None:
         """Screening old days has rewound what the block knew of lasting faults, if they return.
 
         The screening file still has that, so the block is built again once it has caught up.
         """
-        if self.former_timestamp and latest and latest != self.refill_state[0]:
-            self.refill_state = latest, time.monotonic() + REFILL_TIMEOUT_S
-            if latest >= self.former_timestamp - DAY_S:
-                self.needs_build, self.former_timestamp = True, 0
+        if self.former_timestamp and (latest or 0) >= self.former_timestamp - DAY_S:
+            self.needs_build, self.former_timestamp = True, 0
 
     def find_lacking_index(self, indexes: range) -> int | None:
         """Return the first of the chunks `indexes` whose change may not be screened yet."""

@@ -113,16 +113,8 @@ class HistoryLoader(StoreFollower):
 
     def has_lasting_screening(self) -> bool:
         """Return False while a block needs the screening file as it is, for its next build."""
-        for block in self.history.blocks:
-            state = self.states[block]
-            is_unobserved = (block.latest_timestamp or 0) not in (0, state.refill_state[0])
-            if (
-                state.is_refilling
-                or (state.former_timestamp and is_unobserved)
-                or state.is_outdated
-            ):
-                return False
-        return True
+        states = map(self.states.__getitem__, self.history.blocks)
+        return not any(state.is_refilling or state.is_outdated for state in states)
 
     def wait_for_screening(self, timeout_s: float) -> None:
         """At a site with few blocks, let a request see the effect of a change that was queued."""

@@ -162,6 +162,8 @@ class HistoryQueue:
             for block, (readings, digests) in zip(blocks, built, strict=True):
                 candidate = Candidate(block, readings, digests, False)
                 self._follower.adopt_candidates([candidate], after_span)
+                if block.latest_timestamp is None:  # no save will replace its previous file
+                    self._states[block].file.delete_files()
                 yield
         finally:
             self._end_builds(blocks)
@@ -278,6 +280,8 @@ class HistoryQueue:
             state, start_time = self._states[block], time.monotonic()
             indexes = self._list_pending_indexes(block, True) if is_near else sorted(state.pending)
             readings = concatenate_rows([state.pending[x] for x in indexes], block.detector_ids)
+            if readings.timestamps.item(-1) > (block.latest_timestamp or 0):
+                state.observe_queued_rows()
             if is_near:
                 block.add_readings(readings)
             else:
