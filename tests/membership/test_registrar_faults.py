@@ -162,6 +162,15 @@ def test_revoked_key_cannot_return_but_a_removed_one_can(chain):
     assert get_peer_ids("b") == {"a"}
 
 
+def test_revocation_covers_a_stolen_key_that_its_thief_has_rotated(chain):
+    shutil.copytree("c", "thief")
+    for option in ("", "--finish"):
+        invoke(f"site rotate-certificate thief {option}")
+    chain.change_manifest("revoke c")
+    with pytest.raises(DownloadError, match="is revoked"):
+        chain.enroll_site("c")
+
+
 def test_card_that_takes_back_a_waiting_one_is_not_confirmed():
     published = decode_request(json.encode(sign_card(Path("a"))))
     write_toml(Path("a/card.toml"), replace(read_card(Path("a/card.toml")), host="wrong"))

@@ -155,6 +155,24 @@ def test_command_leaves_a_shared_file_to_which_the_site_links(name, command):
     assert target.read_bytes() == content
 
 
+@pytest.mark.parametrize("policy", ["--accept-neighbors", "--no-accept-neighbors"])
+def test_removal_beside_a_typing_error_outlasts_a_restore_of_the_registrar(chain, policy):
+    invoke(f"site join b {chain.url} {policy}")
+    chain.back_up_registrar("copy")
+    running, text = load_configuration("b"), SETTINGS_PATH.read_text()
+    SETTINGS_PATH.write_text(text.replace('"partial"', '"stirct"'))
+    chain.change_manifest("remove c")
+    refresh_sites("b")
+    chain.restore_registrar("copy", keeps_published=False)
+    refresh_sites("b")
+    assert set(load_changes(running).peers) == {"a"}
+    SETTINGS_PATH.write_text(text)
+    assert refresh_sites("b") == [] and get_peer_ids("b") == {"a"}
+    invoke("site approve b --yes")
+    invoke("site update a --advertise-host a.example.org")
+    assert refresh_sites("b") == [] and get_peer_ids("b") == {"a", "c"}
+
+
 def test_token_whose_whole_setting_is_deleted_is_revoked():
     running = load_configuration("b")
     SETTINGS_PATH.write_text(re.sub(r"read_tokens = [^]]*]", "", SETTINGS_PATH.read_text()))

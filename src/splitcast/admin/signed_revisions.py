@@ -66,6 +66,9 @@ def verify_revision(files: Path, data: bytes, subscription: Subscription) -> Ver
         raise InputError(
             f"the file is for region {content.region_id}, not for {parameters.region_id}"
         )
+    if restricted := read_restriction(files):  # it has what membership.toml could not record
+        names = "withdrawal_times", "dropped_fingerprints"
+        subscription = replace(subscription, **{key: getattr(restricted, key) for key in names})
     applied = FileVersion(subscription.revision, subscription.signed_at)
     maximum = FileVersion(
         *map(max, applied, (subscription.max_revision, subscription.max_signed_at))
@@ -82,7 +85,8 @@ def verify_revision(files: Path, data: bytes, subscription: Subscription) -> Ver
     previous = read_subscription(files)
     # A thief of the maintainer's key can sign any revision number, so a new --trust resets it.
     has_new_trust = previous and previous.maintainer_fingerprint not in fingerprints
-    withdrawals = []
+    withdrawals: list[str] = []
+    dropped: set[str] = set()
     if (files / MANIFEST_FILE).exists() and not has_new_trust:
         joined = read_manifest(files / MANIFEST_FILE)
         if max(content.revision, maximum.revision) < joined.revision:  # a file joined by hand
@@ -93,6 +97,7 @@ def verify_revision(files: Path, data: bytes, subscription: Subscription) -> Ver
                 )
             excerpt = joined
         withdrawals = list_withdrawals(joined, excerpt, site_id, content.withdrawal_times)
+        dropped = _list_fingerprints(joined, site_id) - _list_fingerprints(excerpt, site_id)
     known_times, stated_times = subscription.withdrawal_times, content.withdrawal_times
     withdrawal_times = dict.fromkeys(withdrawals, content.signed_at) | known_times
     withdrawal_times |= {key: max(x, known_times.get(key, 0)) for key, x in stated_times.items()}
@@ -111,6 +116,7 @@ def verify_revision(files: Path, data: bytes, subscription: Subscription) -> Ver
         max_revision=max(maximum.revision, content.revision),
         max_signed_at=max(maximum.signed_at, content.signed_at),
         withdrawal_times=withdrawal_times,
+        dropped_fingerprints=tuple(sorted({*subscription.dropped_fingerprints, *dropped})),
     )
     return VerifiedRevision(excerpt, subscription, hashlib.sha256(data).hexdigest(), lost)
 
@@ -135,13 +141,20 @@ def review_revision(files: Path, revision: VerifiedRevision) -> tuple[Manifest, 
 
 def install_revision(files: Path, revision: VerifiedRevision, approved: Collection[str]) -> None:
     """Raise InputError, and approve nothing, if the excerpt misdescribes the site."""
-    subscription = replace(revision.subscription, file_digest=revision.file_digest)
+    subscription = replace(
+        revision.subscription, file_digest=revision.file_digest, dropped_fingerprints=()
+    )
     if revision.excerpt is None:
         _revoke_unlisted_approvals(files, set())
     else:
         if subscription.is_card_restored:
             subscription = _adopt_listed_address(files, revision.excerpt, subscription)
         excerpt, consented = review_revision(files, revision)
+        listed = _list_fingerprints(excerpt, read_settings(files).site_id)
+        if returned := listed.intersection(revision.subscription.dropped_fingerprints):
+            # Only a failed write has kept these approvals, so they count as revoked.
+            _revoke_unlisted_approvals(files, listed - returned)
+            _, consented = review_revision(files, revision)
         if not _is_installed(files, excerpt, consented.union(approved)):
             install_manifest(files, excerpt, consented.union(approved))
         subscription = _schedule_key_switch(files, excerpt, subscription)
@@ -161,7 +174,8 @@ def follow_revision(files: Path, data: bytes) -> InputError | OSError | None:
         install_revision(files, revision, ())
     except (InputError, OSError) as error:  # raising it would discard a replicated site's edit
         site_id = read_card(files / CARD_FILE).site_id
-        listed = set().union(*map_neighbor_fingerprints(revision.excerpt, site_id).values())
+        listed = _list_fingerprints(revision.excerpt, site_id)
+        listed.difference_update(revision.subscription.dropped_fingerprints)
         restriction = {"is_restricted": True, "listed_fingerprints": tuple(sorted(listed))}
         subscription = replace(revision.subscription, file_digest="", **restriction)
         if revision.excerpt and not subscription.is_card_restored:
@@ -171,6 +185,10 @@ def follow_revision(files: Path, data: bytes) -> InputError | OSError | None:
             _revoke_unlisted_approvals(files, listed)
         return error
     return None
+
+
+def _list_fingerprints(excerpt: Manifest | None, site_id: str) -> set[str]:
+    return set().union(*map_neighbor_fingerprints(excerpt, site_id).values())
 
 
 def _is_installed(files: Path, excerpt: Manifest, fingerprints: set[str]) -> bool:

@@ -348,7 +348,9 @@ def join_region(
 
     def install_files(files: Path) -> None:
         install_manifest(files, _review_newer_manifest(files, manifest), selected)
-        update_subscription(files, is_restricted=False, listed_fingerprints=())
+        update_subscription(
+            files, is_restricted=False, listed_fingerprints=(), dropped_fingerprints=()
+        )
         (files / RESTRICTION_FILE).unlink(missing_ok=True)
         if stop_following:
             (files / SUBSCRIPTION_FILE).unlink(missing_ok=True)

@@ -73,7 +73,7 @@ def add_sites(
         errors += membership.list_identity_conflicts(manifest, cards)
     manifest = apply_cards(previous, last_cards, state)
     qualify_waiting_links(previous, last_cards, state)
-    state.admit_keys(last_cards)
+    state.admit_keys(previous, last_cards)
     errors += membership.list_id_collisions(manifest)
     try:
         given_links = read_links(links, membership.get_detector_owners(manifest)) if links else ()
@@ -171,6 +171,10 @@ def revoke_site_keys(manifest_path: Path, site_id: str) -> None:
     _save_change(manifest_path, previous, membership.revoke_site_keys(previous, site_id))
     state = read_state(manifest_path)
     state.revoked_fingerprints += map(compute_fingerprint, previous.sites[site_id].certificates)
+    # A thief could have listed the later certificate of another site, which must stay valid.
+    listed = {compute_fingerprint(x) for site in previous.sites.values() for x in site.certificates}
+    former = state.former_fingerprints.pop(site_id, [])
+    state.revoked_fingerprints += (key for key in former if key not in listed)
     _save_state(manifest_path, state)
 
 

@@ -117,7 +117,7 @@ class CardBatch:
         manifest = apply_cards(previous, cards, state)
         qualify_waiting_links(previous, cards, state)
         removed_fingerprints = state.removed_fingerprints
-        state.admit_keys(cards)
+        state.admit_keys(previous, cards)
         is_readmission = removed_fingerprints != state.removed_fingerprints
         if is_readmission or earlier_links != (state.retired_links, state.pending, state.link_sets):
             save_state()

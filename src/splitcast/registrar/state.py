@@ -3,7 +3,7 @@
 The manifest's lock protects it. It outlasts a replacement of the manifest by an earlier version.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection
 from pathlib import Path
 
 import msgspec
@@ -50,6 +50,7 @@ class RegistrarState(Struct, kw_only=True, forbid_unknown_fields=True):
     last_revision: int = 0  # the highest one that was saved or published
     revoked_fingerprints: list[str] = []  # which no manifest may list again
     removed_fingerprints: list[str] = []  # until an enrollment or `region add` admits them again
+    former_fingerprints: dict[str, list[str]] = {}  # by site_id; `region revoke` covers them too
     retired_links: list[RetiredLink] = []
 
     def require_current(self, path: Path, manifest: Manifest) -> None:
@@ -65,7 +66,13 @@ class RegistrarState(Struct, kw_only=True, forbid_unknown_fields=True):
                     "withdrawn, so it is an outdated copy; repeat that command"
                 )
 
-    def admit_keys(self, cards: Iterable[SiteCard]) -> None:
+    def admit_keys(self, previous: Manifest, cards: Collection[SiteCard]) -> None:
+        """Also record the keys that `cards` replace, since a thief may rotate a stolen one."""
+        for card in cards:
+            if entry := previous.sites.get(card.site_id):
+                for pem in sorted({*entry.certificates} - {*card.certificates}):
+                    former = self.former_fingerprints.setdefault(card.site_id, [])
+                    former.append(compute_fingerprint(pem))
         admitted = {compute_fingerprint(pem) for card in cards for pem in card.certificates}
         self.removed_fingerprints = [x for x in self.removed_fingerprints if x not in admitted]
 

@@ -67,6 +67,7 @@ class Subscription(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     # If the last file is not completely installed, only `listed_fingerprints` are recipients.
     is_restricted: bool = False
     listed_fingerprints: tuple[str, ...] = ()
+    dropped_fingerprints: tuple[str, ...] = ()  # removed meanwhile, but possibly still in site.toml
     # Of all files so far. A maintainer's directory that is restored from a copy lacks these.
     max_revision: int = 0
     max_signed_at: int = 0
