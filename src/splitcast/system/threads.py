@@ -1,6 +1,7 @@
 """The threads of a site's process. The failure of one ends the process."""
 
 import logging
+import select
 import threading
 from collections.abc import Callable
 
@@ -12,8 +13,8 @@ logger = logging.getLogger(__name__)
 
 
 def pause_thread(duration_s: float) -> None:
-    """Unlike `time.sleep`, it also works under libfaketime with the real monotonic clock."""
-    threading.Event().wait(duration_s)
+    """Unlike `time.sleep`, it sets no deadline on a clock, and so works under libfaketime."""
+    select.select([], [], [], max(duration_s, 0))
 
 
 def start_thread(
