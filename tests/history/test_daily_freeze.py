@@ -1,0 +1,25 @@
+"""A count that freezes at the same hours of each day stays masked."""
+
+import numpy as np
+import pytest
+
+from tests.history.support import DAY_S, HOUR_S, MONDAY
+from tests.history.test_faults import Corridor
+
+OPEN_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="QI6: stuck runs raise the learned rate of repeats"
+)
+
+
+@pytest.mark.parametrize("day_count", [3, pytest.param(35, marks=OPEN_BUG)])
+def test_count_that_freezes_every_morning_stays_stuck(day_count):
+    end = MONDAY + (14 + day_count) * DAY_S
+    corridor = Corridor(end=end, detector_count=8)
+    for start in range(MONDAY + 14 * DAY_S + 5 * HOUR_S, end, DAY_S):
+        rows = corridor.select_rows(start, start + 5 * HOUR_S)
+        corridor.flow[rows, 3] = corridor.flow[rows.start, 3]
+    for time in range(MONDAY + DAY_S, end, DAY_S):
+        corridor.advance_to(time)
+    origin = end - DAY_S + 6 * HOUR_S
+    assert corridor.advance_to(origin) == {"stuck": ["d3"]}
+    assert np.isnan(corridor.history.read_means(np.array([origin]))[0, 3])
