@@ -384,3 +384,20 @@ def test_restart_during_a_build_loads_the_previous_file(store, monkeypatch, targ
     assert all(block.is_loaded for block in history.blocks)
     site.follow_store()
     site.check_history()
+
+
+def test_block_that_becomes_outdated_while_the_queue_pauses_is_skipped(store, monkeypatch):
+    site = Site(store, is_started=False)
+    site.loader, deletions = site.start_loader(MANY_BLOCKS), []
+
+    def delete_live_readings():
+        if not deletions:
+            deletions.append(rows := range(site.row_count - 2, site.row_count - 1))
+            site.delete_readings(rows, None)
+            site.loader.load_changes()
+
+    monkeypatch.setattr(history_queue, "yield_to_foreground", delete_live_readings)
+    site.post_readings([site.row_count - 100])
+    site.follow_store()
+    assert deletions
+    site.check_history()

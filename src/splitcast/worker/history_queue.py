@@ -273,12 +273,12 @@ class HistoryQueue:
             block = max(ready_blocks, key=lambda x: self._states[x].is_requested)  # or the first
             del ready_blocks[block]
             self._states[block].is_requested = False
-            if not self._list_pending_indexes(block, is_near):
-                continue
             if block_count >= MIN_TURN_COUNT:
                 yield_to_foreground()
+            if not (indexes := self._list_pending_indexes(block, is_near)):
+                continue
             state, start_time = self._states[block], time.monotonic()
-            indexes = self._list_pending_indexes(block, True) if is_near else sorted(state.pending)
+            indexes = indexes if is_near else sorted(state.pending)
             readings = concatenate_rows([state.pending[x] for x in indexes], block.detector_ids)
             if readings.timestamps.item(-1) > (block.latest_timestamp or 0):
                 state.observe_queued_rows()
