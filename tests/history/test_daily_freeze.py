@@ -6,12 +6,8 @@ import pytest
 from tests.history.support import DAY_S, HOUR_S, MONDAY
 from tests.history.test_faults import Corridor
 
-OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="QI6: stuck runs raise the learned rate of repeats"
-)
 
-
-@pytest.mark.parametrize("day_count", [3, pytest.param(35, marks=OPEN_BUG)])
+@pytest.mark.parametrize("day_count", [3, 35])
 def test_count_that_freezes_every_morning_stays_stuck(day_count):
     end = MONDAY + (14 + day_count) * DAY_S
     corridor = Corridor(end=end, detector_count=8)

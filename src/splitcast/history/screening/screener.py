@@ -302,8 +302,12 @@ class Screener:
         self, rows: Integers, reference: Reference, has_lasting_drop: bool
     ) -> Floats:
         values = self._targets.read_rows(rows)
-        # The first readings of a stuck run stay, and teach that a detector rests at one value.
         causes = mark_run_starts(values, self.causes.read_rows(rows), Cause.DEAD)
+        # Other stuck runs teach that a speed rests at one value, or that hourly totals are divided.
+        if self._tolerances.is_count:
+            causes = mark_run_starts(
+                values, causes, Cause.STUCK, 2 * count_run_rows(self._grid.interval_s)
+            )
         # The first readings of a detector that counts later in the day may be those of its night.
         is_first_day = np.isnan(reference.typical).all(axis=0) & (values > 0).any(axis=0)
         causes[(causes == Cause.DEAD) & is_first_day] = Cause.NONE
