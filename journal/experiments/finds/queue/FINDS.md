@@ -1,6 +1,6 @@
 # Finds in the fixes of the worker (family WK)
 
-All finds are fixed, and their scripts pass on d545d6ee or an earlier fix. The times were measured on three cores of a busy machine. Paths of code are relative to `src/splitcast/`.
+All finds are fixed, and their scripts pass on their fixes. The times were measured on three cores of a busy machine. Paths of code are relative to `src/splitcast/`.
 QG6 was a remark from reading the code: a rebuilt block waited for a copy under the follower's lock. Under load, no live reading took over 0.6 s.
 
 ## QG1 (rank 1). An `unknown_period` that changes while its block is built has no effect
@@ -75,6 +75,18 @@ QG6 was a remark from reading the code: a rebuilt block waited for a copy under 
 - **Repeated:** 2 of 2
 - **Script:** `replay_stops_saving_screening.py`
 
+## QG8 (rank 2). The worker ends if a new reading makes a queued correction more than a day old
+
+- **Class:** A crash of the worker, which the server then replaces. A regression of the fix of QG7.
+- **Promises:** F61, L3.
+- **Trigger:** A `--replay` site of 2,400 detectors gets new readings while it screens corrections of 24 hours earlier.
+- **Expected:** The worker keeps running.
+- **Got:** An `IndexError`, after 30 and after 118 posts. 34 deletions of live readings under constant corrections did not cause it.
+- **Control:** It passes with corrections of 12 hours earlier.
+- **Cause:** `_screen_ready_blocks` (`worker/history_queue.py`) listed the pending chunks again after a pause, and then found none.
+- **Repeated:** 2 of 2
+- **Script:** `correction_leaves_last_day.py`
+
 ## What held
 
 - R7, R18, D9, O27: `replicas_and_series.py` made 75 posts, imports and deletions at three replicas of 1,400 detectors, with 13 kills, pauses and erasures. Apart from QG3, all 691 series equaled its model. Its one pause reached only the server.
@@ -94,7 +106,6 @@ The tests that the fixer lists are as strict as before, with these remarks.
 
 ## Leads
 
-- `_screen_ready_blocks` lists the pending chunks again after `yield_to_foreground`. If a deletion or a new reading empties that list meanwhile, `timestamps.item(-1)` should end the worker with an `IndexError`. 34 deletions under constant corrections did not show it.
 - A change of detectors or links that is followed by a restart serves `null` for the new blocks. The random load saw up to 1,265 of 2,200.
 - A prepared block's queue waits for its adoption. So an adoption should briefly take back a deletion or an old correction that the replaced block had served.
 - A block that was emptied by a misdated reading is refilled without the screening file, so it may forget a lasting fault.
@@ -102,5 +113,5 @@ The tests that the fixer lists are as strict as before, with these remarks.
 
 ## What was read
 
-The last commit that was read is d545d6ee: `worker/history_*.py`, `runtime.py`, `maintenance.py`, `worker.py`, `worker_backend.py`, `publisher.py`, `screening_file.py`, `source_supervisor.py`, the changes of `worker/endpoints/`, `ipc/`, `history/history.py`, `history/site_history.py`, `system/process_state.py`, `server/worker_supervisor.py` and `site/worker_main.py`.
+The last commit that was read is 39a4b215: `worker/history_*.py`, `runtime.py`, `maintenance.py`, `worker.py`, `worker_backend.py`, `publisher.py`, `screening_file.py`, `source_supervisor.py`, the changes of `worker/endpoints/`, `ipc/`, `history/history.py`, `history/site_history.py`, `system/process_state.py`, `server/worker_supervisor.py` and `site/worker_main.py`.
 Not read: `worker/monitors/feed_monitor.py` and `neighbor_problems.py`, the family's changes in `engine/`, `model/`, `replica/` and `server/processes.py`, and the rules in `history/screening/`.
