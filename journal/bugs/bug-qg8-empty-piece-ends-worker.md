@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by the independent tester `queue`, a model, by reading the fix of QG7 before its release.
+Found by the independent tester `queue`, a model, in the fix of QG7 before its release. `queue/correction_leaves_last_day.py` showed it with a new reading that moves a queued correction out of the last day.
 
 **Cause.** The queue tested for pending rows before it paused for the main thread, and listed them again afterward. A block that had become outdated then had none, which raised `IndexError`.
 

@@ -1,12 +1,14 @@
 # WK13: Undoing a large deletion unmasks a lasting fault
 
-State: fixed
+State: partly fixed
 
 Found by the independent tester `recovery`, a model. A detector that sends vehicles per hour was then forecast at 1,588 instead of being masked.
 
 **Cause.** The emptied block got the oldest restored day, which rewound its snapshot. The next pass read only the new window, so the day on which the fault began was never screened.
 
 **Fix.** A block that is behind the window gets all changed chunks from its newest reading on. A first version did that only after a rewrite of the store, which the undo of a deletion is not. That alone failed with a live feed during the undo, which moves the block past days that are not restored yet. So a block that has lost days is also built again once it has caught up, and the screening file is not saved meanwhile.
+
+**Still open.** A worker that restarts during such an undo, beside a live feed, forgets that the block needs that build. Keeping the block's former newest time in its file would end that, and was not tried. The test's third case is expected to fail.
 
 **Cost.** An import of many months into a running, empty site screens days that then expire, up to 32 million values.
 

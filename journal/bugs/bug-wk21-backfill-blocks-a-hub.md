@@ -1,12 +1,14 @@
 # WK21: A backfill by posts blocks a hub's changes, training and live readings
 
-State: fixed
+State: partly fixed
 
 Found by the independent tester `scale`, a model. At 36,000 detectors, a new detector was not served after 46 s, and the site made 74 updates in 132 steps.
 
 **Cause.** Each post screened its blocks from the start of the day, under the lock that a new loader needed, and before the monitors.
 
 **Fix.** [The history's queue](../history-queue.md) screens each block once for many posts, and pauses. `history_behind` reports it. The design note has the measurements.
+
+**Still open.** A reading that is over 15 minutes late waits for the backfill of the blocks before its own, which takes up to a minute at a hub. `test_late_reading_does_not_wait_for_a_backfill_of_the_other_blocks` is expected to fail. A whole interval of 36,000 detectors took about 4 s to reach the forecasts during a backfill, and 3 s without one, against a limit of 2 s. That depends on the processor, so it has no test.
 
 **Cost.** A backfill reaches the forecasts later than its reply.
 

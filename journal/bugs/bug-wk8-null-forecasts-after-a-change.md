@@ -1,12 +1,14 @@
 # WK8: An edit of settings, a restart or a failover serves `null`
 
-State: fixed
+State: partly fixed
 
 Found by the independent tester `blocks`, a model. Up to 3,100 of 4,000 detectors were `null` after an edit, and all 3,000 after a restart.
 
 **Cause.** A new model published after its first 6 blocks. A start used no file that differed from the store in over 200 chunks. A successor waited only 12 s for its history.
 
 **Fix.** A new model's first step waits for all loaded blocks, like a new engine's. A start loads every valid file, and queues its differences. A worker or trainer that has inherited a forecast keeps it until all blocks are loaded. A start without any earlier forecast and without valid files still serves `null` with `warming_up`, since the alternative is 503 for all blocks.
+
+**Still open.** A large site that starts without an earlier forecast serves `null` for each block without a valid file, although its detectors may have had forecasts before the stop. That includes the new blocks of a change of detectors that was not loaded before the stop. A start could derive them from the former files, which name no detectors yet. That was not tried. `test_start_after_a_change_of_detectors_has_the_others_of_their_block` is expected to fail.
 
 **Cost.** A large site makes no step for a few seconds after such an edit. An inherited forecast can stay for the minutes of a build. After a restart, a correction that a file lacks is missing until the queue has screened it again.
 

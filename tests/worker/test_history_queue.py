@@ -236,13 +236,19 @@ def test_start_loads_every_file_after_a_long_import_for_one_detector(store, monk
     site.check_history()
 
 
-def test_damage_to_a_mapped_file_gets_no_checksum(store):
+UNSAVED_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="WK15: only a save verifies a mapped file"
+)
+
+
+@pytest.mark.parametrize("is_saved", [True, pytest.param(False, marks=UNSAVED_MARK)])
+def test_damage_to_a_mapped_file_gets_no_checksum(store, is_saved):
     site = Site(store)
     for path in site.list_files():
         if path.suffix == ".data":
             with path.open("r+b") as file:
                 file.write(bytes(path.stat().st_size // 2))
-    for block in site.loader.history.blocks:
+    for block in site.loader.history.blocks if is_saved else ():
         block.save_readings()
     site.follow_store()
     site.check_history()
@@ -266,8 +272,18 @@ def test_stopped_builder_is_replaced(store, monkeypatch):
     site.check_history()
 
 
-@pytest.mark.parametrize("has_live_feed", [False, True])
-def test_undo_that_is_followed_in_parts_keeps_a_lasting_fault_masked(store, has_live_feed):
+RESTART_MARK = pytest.mark.xfail(
+    strict=True, raises=KeyError, reason="WK13: only the worker's memory has the needed rebuild"
+)
+
+
+@pytest.mark.parametrize(
+    ("has_live_feed", "is_restarted"),
+    [(False, False), (True, False), pytest.param(True, True, marks=RESTART_MARK)],
+)
+def test_undo_that_is_followed_in_parts_keeps_a_lasting_fault_masked(
+    store, has_live_feed, is_restarted
+):
     site = Site(store, day_count=3, history_days=2)
     for rows in (range(day * DAY_ROWS, (day + 1) * DAY_ROWS) for day in range(3, 9)):
         site.post_readings(rows, "a", factor=40)
@@ -283,6 +299,7 @@ def test_undo_that_is_followed_in_parts_keeps_a_lasting_fault_masked(store, has_
         result = store.apply_operation(operation)
         if (site.loader.history.latest_timestamp or 0) == 0:
             site.follow_store()
+            site.loader = site.start_loader() if is_restarted else site.loader
         if has_live_feed:
             site.post_readings([site.row_count], "a", factor=40)
             site.post_readings([site.row_count - 1], DETECTOR_IDS[1:])
@@ -401,3 +418,27 @@ def test_block_that_becomes_outdated_while_the_queue_pauses_is_skipped(store, mo
     site.follow_store()
     assert deletions
     site.check_history()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WK8: a new block has no file")
+def test_start_after_a_change_of_detectors_has_the_others_of_their_block(store, monkeypatch):
+    site, partition = Site(store), [(*PARTITION[0], "m"), *PARTITION[1:]]
+    monkeypatch.setattr(history_queue, "MIN_PARALLEL_READING_COUNT", 0)
+    monkeypatch.setattr(history_builder, "_spawn_builder", Mock(side_effect=OSError))
+    monkeypatch.setattr(history_queue.BuilderProcesses, "poll_processes", lambda _: True)
+    history = SiteHistory(site.parameters, [*DETECTOR_IDS, "m"], LINKS, None, partition)
+    HistoryLoader(store, history).load_first_blocks()
+    assert history.get_block("a").is_loaded
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WK21: a lane is first in, first out")
+def test_late_reading_does_not_wait_for_a_backfill_of_the_other_blocks(store):
+    site = Site(store, is_started=False)
+    site.loader = site.start_loader(MANY_BLOCKS)
+    site.post_readings(range(site.row_count - 200, site.row_count - 100), DETECTOR_IDS[:5])
+    site.post_readings([site.row_count - 8], DETECTOR_IDS[5:6])  # 20 minutes late
+    site.loader.load_changes()
+    versions = site.list_versions()
+    list(site.loader.queue._compare_chunks(is_near=True))
+    next(site.loader.queue._screen_ready_blocks(is_near=True))
+    assert site.list_versions()[5] > versions[5]
