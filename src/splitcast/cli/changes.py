@@ -209,7 +209,7 @@ def list_changes(
         for entry in entries:
             del entry["is_listed"], entry["reversal_stamp"], entry["stamp"]
             del entry["direction_count"], entry["selection_digest"], entry["latest_chunk_start"]
-            del entry["reverted_ids"], entry["restored_ids"]
+            del entry["reverted_ids"], entry["restored_spans"]
             entry["is_partly_undone"] = entry["change_id"] in partial_ids
             for name in ("created_at", "updated_at", "start", "end"):
                 entry[name] = format_timestamp(entry[name])

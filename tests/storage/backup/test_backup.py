@@ -813,3 +813,18 @@ def test_corrupt_chunk_with_packed_layers_keeps_an_imported_correction(site, tmp
     corrupt_flow(site, 6)
     restore_backup(path, site, accept_loss=True)
     assert read_flows(site / "state") == {0: 9, 1: 9, 2: 6, 3: 6}
+
+
+def test_older_backup_with_an_undone_import_lists_no_later_post(site, tmp_path):
+    with closing(ReadingStore(site / "state", 60)) as store:
+        operations = ChangePlanner(store, 1).plan_import([create_block([50], flow=7)], "file")
+        change_id = run_operations(store.apply_operation, operations).change_id
+    invoke_site_command("undo", site, change_id)
+    older = create_backup(site, tmp_path / "older.zip")[0]
+    invoke_site_command("redo", site, change_id)
+    write_flow(site, [51, 70], 8)
+    newer = create_backup(site, tmp_path / "newer.zip")[0]
+    shutil.rmtree(site / "state/readings")
+    write_flow(site, [100], 6)
+    restore_backup(newer, site)
+    assert restore_and_compare(older, site).keys() <= {50}

@@ -153,8 +153,10 @@ class Restoration:
         if not (result.change_id or unfinished_ids):
             return result
         saved_changes = self._backup.list_changes(includes_revisions=False)
-        restored_ids = tuple(item.change_id for item in saved_changes if not item.is_undone)
-        last = replace(last, time=time.time(), restored_ids=restored_ids)
+        restored_spans = tuple(
+            (x.change_id, x.start, x.end) for x in saved_changes if not x.is_undone
+        )
+        last = replace(last, time=time.time(), restored_spans=restored_spans)
         run_operations(writer, [*_plan_screening(screening), last])
         return replace(result, change_id=last.change_id)
 
@@ -193,8 +195,12 @@ class Restoration:
     def _read_chunk_pairs(self, indexes: Sequence[int] | None = None) -> Iterator["_ChunkPair"]:
         sources = self._store, self._backup
         stored_ids, saved_ids = map(_read_undone_ids, sources)
+        with self._backup.open_records() as records:
+            final_ids = {item.change_id for item in records.list_final_changes() if item.is_undone}
         restore_ids = {
-            change.change_id: not saved_ids.isdisjoint(change.restored_ids)
+            change.change_id: [
+                range(*span) for key, *span in change.restored_spans if key in final_ids
+            ]
             for change in self._store.list_changes(includes_revisions=False)
             if change.description.startswith(DESCRIPTION_PREFIX)
         }
@@ -309,9 +315,9 @@ class _ChunkContent:
 class _ChunkPair:
     """One chunk of the store and of the backup. `stored_layers` omit the undone ones.
 
-    `restore_ids` are the store's earlier restores, with whether this backup has undone a change of
-    their backups. If the chunk `has_expired` in the store, only the backup's readings that are
-    exempt from retention count.
+    `restore_ids` are the store's earlier restores, with the spans of their backups' changes whose
+    undo this backup has finalized. If the chunk `has_expired` in the store, only the backup's
+    readings that are exempt from retention count.
     """
 
     def __init__(
@@ -323,13 +329,13 @@ class _ChunkPair:
         saved_layers: list[Layer],
         stored_undone_ids: set[str],
         saved_undone_ids: set[str],
-        restore_ids: dict[str, bool],
+        restore_ids: dict[str, list[range]],
         has_expired: bool,
     ) -> None:
         self.index, self.start, self._interval_s = index, start, interval_s
         self._undone_layers = [layer for layer in saved_layers if layer.is_undone]
         self._restored_layers = [item for item in stored_layers if item.change_id in restore_ids]
-        self._outdated_layers = [item for item in stored_layers if restore_ids.get(item.change_id)]
+        self._undone_spans = restore_ids
         saved_layers = [layer for layer in saved_layers if not layer.is_undone]
         if has_expired and not has_imported_content(saved_layers):
             saved_layers = select_retained_layers(saved_layers, interval_s)
@@ -421,10 +427,14 @@ class _ChunkPair:
     def _find_undone_fills(self) -> Mask:
         """Return where an earlier restore has written a value that this backup has undone."""
         is_undone = np.zeros_like(self._stored.has_tombstone)
-        # A finalized undo has left no layer, so it may have removed any value of those restores.
-        outdated = merge_contents(self._outdated_layers, WHOLE_INTERVALS).align_cells(self._axes)
-        for key, values in outdated.values.items():
-            is_undone |= values == self._stored.readings.values[key]
+        # A finalized undo has left no layer, so it may have removed any restored value in its span.
+        times = self._axes.timestamps[:, None]
+        for layer in self._restored_layers:
+            for span in self._undone_spans[layer.change_id]:
+                is_covered = (span.start <= times) & (times < span.stop)
+                outdated = merge_contents([layer], WHOLE_INTERVALS).align_cells(self._axes)
+                for key, values in outdated.values.items():
+                    is_undone |= is_covered & (values == self._stored.readings.values[key])
         if self._undone_layers and self._restored_layers:
             restored = merge_contents(self._restored_layers, WHOLE_INTERVALS).align_cells(
                 self._axes

@@ -38,7 +38,7 @@ class Change(Struct, kw_only=True):
     selection_digest: str = ""  # of a deletion's span and detectors, or of an undo's change ids
     latest_chunk_start: int = 0  # in the store at its last write, whose clock may have been behind
     reverted_ids: tuple[str, ...] = ()  # the changes whose repetitions it has undone
-    restored_ids: tuple[str, ...] = ()  # the backup's changes, whose readings a restore may have
+    restored_spans: tuple[tuple[str, int, int], ...] = ()  # of a restore: each change of its backup
 
     def is_past_undo_period(self, now: float, wall_time: float) -> bool:
         """The period starts at `latest_chunk_start` if the clock was behind that at the change.
@@ -203,7 +203,7 @@ class ImportReadings(_Operation, frozen=True, kw_only=True, tag="ImportReadings"
     imported: bool = True  # exempt from retention
     overwrite: bool = True  # if false, readings that have another value stay
     is_last: bool = True  # of its change
-    restored_ids: tuple[str, ...] = ()  # see Change
+    restored_spans: tuple[tuple[str, int, int], ...] = ()  # see Change
 
 
 class DeleteReadings(_Operation, frozen=True, kw_only=True, tag="DeleteReadings"):

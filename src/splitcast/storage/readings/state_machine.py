@@ -126,7 +126,7 @@ class StateMachine:
         if isinstance(operation, ImportReadings | DeleteReadings):
             change = self._records.read_change(operation.change_id)
             if change and change.is_unfinished == operation.is_last:
-                change.restored_ids = getattr(operation, "restored_ids", ())
+                change.restored_spans = getattr(operation, "restored_spans", ())
                 self._records.write_change(replace(change, is_unfinished=not operation.is_last))
         if result.overwritten or result.deleted:
             self._metadata.rewrite_version = self._metadata.version
