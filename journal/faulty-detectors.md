@@ -22,6 +22,23 @@ The flag and the site's level depend on each other, and a verdict must not depen
 The expiry of a stop is solved in the same way, since it depends on earlier closures.
 
 A fleet's dead loops have usually failed before its first imported reading. Without a reference, their constant was learned as traffic, and the true readings after a repair were masked as an excess:
-9,880 of 717,000 in the case `faulty` on PEMS08. A run of an hour at a detector that has hardly varied is now a fault, which leaves 282.
+9,880 of 717,000 in the case `faulty` on PEMS08. A run of an hour at a detector that has hardly varied is now a fault, which left 282.
 
 A new excess does not set the flag, because a wrong unit may reach a site's detectors over some minutes. One that has lasted since an earlier day does.
+
+## Measurements
+[compare_errors.py](experiments/faulty_detectors/compare_errors.py) scores `joint` on 3 days after 21, with interleaved ownership, 500 initial updates and one seed. An empty cell was not run.
+
+| MAE | LUZERN | PEMS08 | PEMS04 | METR-LA | AMSTERDAM |
+|---|---|---|---|---|---|
+| Clean data: 0.7.0; now | 7.778; 7.776 | 12.695; 12.695 | 17.929; 17.930 | 3.004; 3.005 | |
+| ... congested origins | | 27.03; 27.03 | 34.92; 34.92 | 6.737; 6.739 | |
+| Working detectors in the case `faulty`: the dead ones are silent; they send readings | 7.858; 7.873 | 13.05; 13.43 | 18.70; 19.00 | 3.265; 3.265 | 2.894; 2.954 |
+| ... the excess, where the goal is 1% | 0.2% | **2.9%** | **1.6%** | 0.0% | **2.1%** |
+| ... if no adjacent detectors fail together | | 0.5% | | | |
+
+So the goal is missed on three data sets, on PEMS08 through [groups that look like a closure](bugs/bug-va15-adjacent-dead-loops-stay-closed.md). The case has no dropout in the first 2 days;
+[QI2](bugs/bug-qi2-nightly-closed-road-is-masked.md) has the figures with those. The rows of that case predate the fixes of QI4 and QI6.
+
+On a busy machine, a post of one row to a block of 150 detectors took 1.15 to 1.7 ms of CPU time before, and 1.35 to 2.1 ms now. Screening 10 days with a third of the loops dead took 0.6 to 0.9 s, and now 1.0 to 1.2 s.
+`benchmarks.dirty_feed.disruptions` was not run again; the storms and queues are those of the tests.

@@ -19,3 +19,18 @@ def test_count_that_freezes_every_morning_stays_stuck(day_count):
     origin = end - DAY_S + 6 * HOUR_S
     assert corridor.advance_to(origin) == {"stuck": ["d3"]}
     assert np.isnan(corridor.history.read_means(np.array([origin]))[0, 3])
+
+
+SHORT_FREEZE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="QI6: short stuck runs raise the rate of repeats"
+)
+
+
+@pytest.mark.parametrize("duration_s", [5 * HOUR_S, pytest.param(6000, marks=SHORT_FREEZE)])
+def test_count_that_freezes_before_midnight_stays_stuck(duration_s):
+    end = MONDAY + 50 * DAY_S
+    corridor = Corridor(end=end, detector_count=8)
+    for start in range(MONDAY + 14 * DAY_S - 6300, end - DAY_S, DAY_S):
+        rows = corridor.select_rows(start, start + duration_s)
+        corridor.flow[rows, 3] = corridor.flow[rows.start, 3]
+    assert corridor.advance_to(start + HOUR_S) == {"stuck": ["d3"]}

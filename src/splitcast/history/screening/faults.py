@@ -138,7 +138,7 @@ def find_hourly_rates(
 def mark_run_starts(values: Floats, causes: Causes, cause: np.uint8, max_length: int = 0) -> Causes:
     """Return causes, in which a run of cause includes the equal readings before its proof.
 
-    A run of up to max_length readings stays as it is.
+    A run of up to max_length readings stays as it is, except the last, which may continue.
     """
     is_proven = causes == cause
     if not len(columns := np.flatnonzero(is_proven.any(axis=0))):
@@ -146,9 +146,8 @@ def mark_run_starts(values: Floats, causes: Causes, cause: np.uint8, max_length:
     if max_length:
         is_present, initial = values >= 0, np.full(values.shape[1], np.nan, values.dtype)
         is_start = is_present & (values != fill_forward(values, is_present, initial)[:-1])
-        is_proven &= (
-            sum_runs(is_present.astype(np.int64), is_start, np.zeros(1, np.int64)) > max_length
-        )
+        lengths = sum_runs(is_present.astype(np.int64), is_start, np.zeros(1, np.int64))
+        is_proven &= (lengths > max_length) | (is_start.cumsum(axis=0) == is_start.sum(axis=0))
     values, own, is_proven = (item[::-1, columns] for item in (values, causes, is_proven))
     is_present = values >= 0
     following = fill_forward(values, is_present, np.full(len(columns), np.nan, values.dtype))[:-1]
