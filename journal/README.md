@@ -44,6 +44,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [Does a site's memory grow?](memory-growth.md)
 - [A supervisor that sites do not depend on](supervisor.md)
 - [The systemd unit](systemd-unit.md)
+- [The history's follower and queue](history-queue.md)
 
 ## Serving
 
@@ -63,6 +64,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [An overview-first dashboard](dashboard.md)
 - [The forecast archive and the gain report](forecast-archive.md)
 - [One list of problems](problem-list.md)
+- [Requests in many variants at a large site](many-variants.md)
 
 ## Model
 
@@ -80,6 +82,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [Slots with dead detectors, and what differencing reveals](slots-with-dead-detectors.md)
 - [Few trained slots against frozen correlated groups](slot-count.md)
 - [Training for dead and late detectors](faulty-fleets.md)
+- [One value per pool and time](sent-readings.md)
 
 ## Backtest
 
@@ -98,6 +101,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [Bursts of posts, and the starts of a large site](post-bursts.md)
 - [Following disruptions](disruptions.md)
 - [A frozen envelope, so that no rule can suppress a flag](envelope.md)
+- [A faulty detector stays faulty, and counts as silent](faulty-detectors.md)
 
 ## Reading files and feeds
 
@@ -112,6 +116,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [A post's period is stated, and a file has one](stated-periods.md)
 - [A repeated local time is read only where it is proven](repeated-hour.md)
 - [The memory of an import](import-memory.md)
+- [The state of a pulled source](source-state.md)
 
 ## Stored readings
 
@@ -125,6 +130,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [Only the operator ends a loss report](loss-reports.md)
 - [Store integrity](store-integrity.md)
 - [storage/ against the LMDB documentation](lmdb-review.md)
+- [Retention and disk use follow the readings](retention-by-reading.md)
 
 ## Replicas
 
@@ -138,6 +144,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [Merging a log that a rollback has made diverge](rollback-merge.md)
 - [Log entries that a store cannot apply](unapplied-entries.md)
 - [Checking replicated sites from outside](replica-verification.md)
+- [A snapshot sends only what the receiver lacks](incremental-snapshots.md)
 
 ## Membership and regions
 
@@ -167,6 +174,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [Creating 400 sites in under a minute](region-creation.md)
 - [Synthetic region](synthetic-region.md)
 - [A demo that shows a real error within a minute](demo.md)
+- [Removals that outlast a rollback of the maintainer's files](removals-after-rollbacks.md)
 
 ## Verification
 
@@ -199,3 +207,4 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [Tests that failed on a busy machine](suite-under-load.md)
 - [What the fixes of 0.6.0 cost](correctness-costs.md)
 - [What the rules of 0.7.0 did to the known bugs](rules-for-0.7.0.md)
+- [The testers and the cost of the fixes after 0.7.0](fixes-after-0.7.0.md)

@@ -28,7 +28,7 @@ def test_retained_revision_is_stored_after_the_broker_has_lost_the_session(site,
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason='KJ19: lane_count = "all" knows only one input'
+    strict=True, raises=AssertionError, reason="KJ19: the lanes are counted in one input"
 )
 def test_reply_that_omits_a_lane_gives_no_partial_sum(site):
     replies = iter([format_lanes([0, 1]), format_lanes([0], 1)])
