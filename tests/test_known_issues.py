@@ -26,3 +26,7 @@ def test_listed_bugs_are_those_with_a_strict_expected_failure():
     ]
     assert [arguments for arguments in marks if "strict=True" not in arguments] == []
     assert {arguments.rpartition('"')[2] for arguments in marks} == set(LISTED_IDS)
+
+
+def test_readme_has_one_line_for_each_listed_bug():
+    assert re.findall(r"(?m)^  - ([A-Z]{2}\d+): ", (ROOT / "README.md").read_text()) == LISTED_IDS
