@@ -45,6 +45,15 @@ All four are as strict as before.
 
 Their changes to test_backup.py, test_store_model.py, test_documents.py and test_configuration.py only add cases.
 
+## The checks that changed with VA8
+
+In 0.7.0, `joint` meant that all embeddings were fresh, even if empty. The changes of bf47dee5 and b3971129 still require that, so they are as strict, with two small exceptions.
+
+- The simulator's liveness check still fails on any stale embedding. Two mutants, whose publisher omits all or some embeddings with slots, fail `test_changed_layout_interrupts_no_edge`, which uses its `degraded_time`.
+  But it compares counts and not ids, and looks only at the first row. So an embedding with only speeds could hide another, omitted one.
+- `wait_until_connected` requires fresh edges, and that only empty ones are missing.
+- `test_doctor_names_a_manifest_mismatch` now waits for the diagnosis, which it used to assert at the first `local_only`.
+
 ## Leads
 
 These come from reading, and none was run.
