@@ -12,6 +12,9 @@ for current readings, which it does not need.
 **Fix.** The store records up to where it has deleted, and gaps count only from there. The first pass comes after 6 minutes. `site routes` reads the
 committed documents.
 
+The first script then still failed in 2 of 6 runs. The pause after a pass was twice its elapsed time, so a jump of the clock or a stall within a pass suspended the monitors and retention for 10 s.
+It now follows the pass's CPU time (tests/worker/test_maintenance.py: `test_pass_that_has_waited_does_not_postpone_the_next`).
+
 **Cost.** None.
 
 **Test.** tests/storage/readings/test_retention.py: `test_span_that_retention_has_emptied_is_no_gap`. tests/worker/test_maintenance.py:

@@ -1,5 +1,7 @@
 import signal
 import time
+from functools import partial
+from itertools import count
 from unittest.mock import MagicMock
 
 import pytest
@@ -42,3 +44,17 @@ def test_a_periodic_pass_waits_for_the_forecasts_of_a_post(monkeypatch, write_ag
 def test_first_retention_is_due_within_ten_minutes():
     passes = maintenance.Maintenance(*(MagicMock() for _ in range(5)))
     assert passes._retention_time - time.monotonic() <= 600
+
+
+def test_pass_that_has_waited_does_not_postpone_the_next(monkeypatch):
+    monkeypatch.setattr(
+        maintenance, "pause_thread", pause := MagicMock(side_effect=InterruptedError)
+    )
+    monkeypatch.setattr(maintenance, "release_free_memory", MagicMock())
+    monkeypatch.setattr(time, "monotonic", partial(next, count(0, 3600)))
+    passes = maintenance.Maintenance(*(MagicMock() for _ in range(5)))
+    passes._run_pass = MagicMock()
+    passes._pass_event.set()
+    with pytest.raises(InterruptedError):
+        passes.run_passes()
+    assert pause.call_args.args[0] < maintenance.MAX_PERIOD_S

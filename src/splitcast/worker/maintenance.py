@@ -37,7 +37,7 @@ MAX_PERIOD_S = 10.0  # without a change by another process
 # A region's sites get their posts together, and their new forecasts need the CPUs first.
 MIN_POST_AGE_S = 5.0
 RETRY_DELAY_S = 2.0
-PASS_PAUSE_FACTOR = 2.0  # of its duration
+PASS_PAUSE_FACTOR = 2.0  # of its CPU time, so that a stall or a pause postpones no later pass
 RETENTION_PERIOD_S = 3600
 FIRST_RETENTION_SHARE = 0.1  # of that period, so that it also runs at a site that restarts often
 # Preparing a set of batches leaves 2 MB free in the heap. A release repeats their page faults.
@@ -118,7 +118,7 @@ class Maintenance:
         """A pass runs the monitors and retention. It can wait for an import's lock."""
         while self._pass_event.wait():
             self._pass_event.clear()
-            start_time = time.monotonic()
+            start_cpu_s = time.thread_time()
             with self._report_failure("monitors"):
                 self._run_pass()
             self._after_pass()
@@ -127,7 +127,7 @@ class Maintenance:
                 self._release_time = now + MEMORY_RELEASE_PERIOD_S
                 release_free_memory()
             # A large site's pass holds the GIL for seconds, and an import requests many.
-            pause_thread(min(PASS_PAUSE_FACTOR * (time.monotonic() - start_time), MAX_PERIOD_S))
+            pause_thread(min(PASS_PAUSE_FACTOR * (time.thread_time() - start_cpu_s), MAX_PERIOD_S))
 
     def _wait_for_change(self, period_s: float) -> bool:
         is_requested = signal.sigtimedwait([signal.SIGIO], period_s)
