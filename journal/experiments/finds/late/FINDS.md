@@ -32,7 +32,7 @@ exits with 1 while its bug shows, and passes with `--control`. They use the `sup
 - An upgraded site withholds its embeddings until the next interval, which took 37 to 46 s. The script checks after 8 s.
 
 `upgrade.patch` gives it 8 days and waits for `joint`, for up to 150 s instead of 60. With it, all 205 checks passed once at ba68d476, with the three parts run as separate processes.
-It changes a workload and a timeout, so someone else must check it before it is applied.
+It is only a proposal, and was not applied, because it changes a workload and lengthens a timeout.
 
 ## The changed tests of the stores and replicas
 
@@ -61,13 +61,14 @@ These come from reading, and none was run.
 - A newer backup with a finalized undo still lists every reading in that change's span that it lacks for another reason, such as expiry or corruption.
 - `reserve_pages` holds the readers' lock during `fallocate`, so a stalled disk could block reads. A failed `fallocate` may keep the disk's last free blocks.
 - `site finalize` now finalizes an interrupted import or deletion, so `site changes` no longer shows it as unfinished.
+- Since 09992546, the pause after a maintenance pass omits the time of its child process. So a large site may save its screening file more often during an import.
 - A new trainer waits without a timeout while its history is loading. If no replica can load, the inherited forecast stays.
 - A site that is offline while the maintainer's clock is corrected may refuse newer revisions, if the maintainer has also lost its published files.
 - With several server processes or replicas, a post of over 32 KiB whose client half-closes should nearly always be dropped. docs/api.md warns of that.
 
 ## What was read
 
-The last commit read is eacca03d.
+The last commit read is 09992546.
 
 - All changes of `src/` in 343063b1, 56a411f5, 88f634bf, 42696c20, 960a3695, 193a7066, cc8fab47, 00d8efaf, 5fb618aa, 03361b6b, d545d6ee and from dd8e58e8 on.
 - Since 0.7.0: `archive/`, `demo/`, `compiler/`, `simulation/`, `worker/monitors/`, `history/history.py`, `replica/role.py`, `replica.py` and `service.py`, `server/processes.py` and `extra_server_process.py`,
