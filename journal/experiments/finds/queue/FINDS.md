@@ -96,7 +96,7 @@ QG6 was a remark from reading the code: a rebuilt block waited for a copy under 
 
 ## The changed tests
 
-The tests that the fixer lists are as strict as before, with these remarks.
+The changed tests are as strict as before, with these remarks.
 
 - `test_loading_successor_keeps_the_inherited_forecast` asked for the behavior of WK8, so its change is right. The patch in `test_outdated_replicas.py` now names a module that exists.
 - "At most 3 chunks" instead of none is a looser bound on cost, not on results. The test still compares the history with a rebuilt one.
