@@ -22,6 +22,9 @@ Every tester of fixes found bugs in them, after the fixes' own scripts and tests
 On 39a4b215, 121 of the 124 earlier scripts of pulled sources, the worker, membership, stores, forecast values and routes passed. Two wait in their setup for a forecast that is `joint` on empty
 embeddings; [a patch](experiments/finds/empty_embeddings.patch) adapts them. The third showed a new race of retention (DR17), and passed 12 of 12 runs after its fix. The 18 scripts of serving and overload passed at their fixes.
 
+On e82c15a9, `splitcast simulate`, 500 schedules of its `--replicas`, and the fault harness with three replicated sites violated no promise. The harness missed most of its targets for `joint`,
+which is [MB19](bugs/bug-mb19-corrections-withhold-live-embeddings.md).
+
 `verification.upgrade` from 0.7.0 fails. It expects `joint` 8 s after an upgrade, but an upgraded site now withholds its embeddings until the next interval. On a weekend, its 3 days of history also give empty embeddings.
 It found no wrong reading. With [8 days of history and a longer wait](experiments/finds/late/upgrade.patch), its 205 checks passed once. That patch is not applied, because it lengthens a time limit: the pause of up to
 an interval should be removed or accepted first.

@@ -237,3 +237,17 @@ def test_time_that_was_sent_live_before_a_restart_is_not_sent_again():
     site.start_engine(SavedState(Provenance.SAVED, site.engine.checkpoint))
     site.advance_rows(24)
     assert site.encode_time(row) == [False, False]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="MB19: each correction withholds the present"
+)
+def test_pool_is_sent_although_an_old_reading_changes_in_every_interval():
+    site, complete_counts = Site(), []
+    site.encode_past()
+    for row in range(FIRST_ROW - 60, FIRST_ROW - 57):
+        site.advance_rows(1)
+        assert site.encode_live().any()
+        change_first_detector(site, "correction", slice(row, row + 1))
+        complete_counts.append(int(site.encode_live().all()))
+    assert any(complete_counts)
