@@ -12,6 +12,7 @@ import psutil
 import pytest
 
 from splitcast.http import limits, listener
+from splitcast.http.request_queue import RequestQueue
 from splitcast.http.server_table import ServerTable
 from splitcast.system.clocks import read_monotonic
 from tests.support.api import RunningApi, encode_post, encode_request
@@ -45,6 +46,7 @@ def test_only_waiting_clients_get_a_handshake(start_api, monkeypatch):
 
 
 def test_request_is_answered_between_queued_handshakes(start_api, monkeypatch):
+    monkeypatch.setattr(listener, "HANDSHAKE_BATCH_SIZE", 1)
     api, client_hello = start_api(https=True), encode_client_hello()
     client, connection_counts = api.connect(), []
     assert client.send_request(encode_request()).status == 200
@@ -64,6 +66,46 @@ def test_request_is_answered_between_queued_handshakes(start_api, monkeypatch):
         client.socket.sendall(encode_request())
     wait_until(lambda: api.server.counters.open_connections == 51 and len(connection_counts) == 10)
     assert connection_counts[-1] <= 11
+
+
+def record_handshake_batches(api, monkeypatch, client_count):
+    """Return the size of each batch, and the requests' slice after it."""
+    batches, start_handshakes = [], listener.Listener._start_handshakes
+
+    def record_batch(self):
+        queued_count = self._handshakes.client_count
+        start_handshakes(self)
+        size = queued_count - self._handshakes.client_count
+        batches.append((size, self._limiter.requests.slice_s))
+
+    monkeypatch.setattr(listener.Listener, "_start_handshakes", record_batch)
+    with api.pause_loop():
+        for _ in range(client_count):
+            api.connect(use_tls=False)
+    wait_until(lambda: sum(size for size, _ in batches) == client_count)
+    return batches
+
+
+def test_many_waiting_handshakes_shorten_the_slice_of_requests(start_api, monkeypatch):
+    monkeypatch.setattr(listener, "MIN_STORM_CLIENT_COUNT", 10)
+    batches = record_handshake_batches(start_api(https=True), monkeypatch, 30)
+    short_s, normal_s = listener.STORM_SLICE_S, listener.SLICE_S
+    assert batches == [(8, short_s), (8, short_s), (8, normal_s), (6, normal_s)]
+
+
+def test_handshakes_are_throttled_while_requests_wait_long(start_api, monkeypatch):
+    monkeypatch.setattr(listener, "MIN_STORM_CLIENT_COUNT", 10)
+    monkeypatch.setattr(RequestQueue, "get_delay_s", lambda _: 1.0)
+    batches = record_handshake_batches(start_api(https=True), monkeypatch, 30)
+    assert batches == [(1, listener.SLICE_S)] * 30
+
+
+def test_silent_clients_replace_each_other_slowly(start_api, monkeypatch):
+    api = start_api(https=True, max_connections=16)
+    for _ in range(16):
+        api.connect()
+    batches = record_handshake_batches(api, monkeypatch, 30)
+    assert [size for size, _ in batches] == [1] * 30
 
 
 def test_full_site_refuses_new_clients_before_their_handshakes(start_api, monkeypatch):

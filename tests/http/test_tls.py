@@ -4,9 +4,7 @@ import subprocess
 
 import pytest
 
-from splitcast.http import listener
-from tests.support.api import READ_TOKEN, encode_request
-from tests.support.cluster import wait_until
+from tests.support.api import encode_request
 
 
 def run_client(api, *options):
@@ -61,28 +59,3 @@ def test_handshake_completes_when_it_arrives_in_fragments(start_api):
                 assert api.send_request(encode_request()).status == 200  # the fragment was read
             records.write(client.recv(65536))
     assert session.version() == "TLSv1.3"
-
-
-@pytest.mark.parametrize(("token", "expected_size"), [(READ_TOKEN, 21), (None, 1)])
-def test_served_and_closed_connections_are_replaced_at_once(
-    start_api, monkeypatch, token, expected_size
-):
-    api, batch_sizes = start_api(https=True), []
-    start_handshakes = listener.Listener._start_handshakes
-
-    def count_handshakes(self, previous_response_count):
-        queued_count = self._handshakes.client_count
-        start_handshakes(self, previous_response_count)
-        batch_sizes.append(queued_count - self._handshakes.client_count)
-
-    clients = [api.connect() for _ in range(20)]
-    for client in clients:
-        client.send_request(encode_request(token=token))
-        client.close()
-    wait_until(lambda: api.server.counters.open_connections == 0)
-    monkeypatch.setattr(listener.Listener, "_start_handshakes", count_handshakes)
-    with api.pause_loop():
-        for _ in range(30):
-            api.connect(use_tls=False)
-    wait_until(lambda: sum(batch_sizes) == 30)
-    assert batch_sizes == [expected_size] + [1] * (30 - expected_size)

@@ -17,7 +17,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from splitcast.http.iteration_limit import IterationLimiter
+from splitcast.http.request_queue import RequestQueue
 from splitcast.http.server_table import ServerTable
 from splitcast.system.clocks import read_monotonic
 
@@ -42,7 +42,6 @@ class ApiLimits(Struct, frozen=True):
 @dataclass(slots=True)  # the interpreter sets a slot without a call
 class ApiCounters:
     open_connections: int = 0
-    finished_connections: int = 0  # closed after an authenticated request
     cached_request_count: int = 0  # 200 responses that bypassed the parser
     responses_by_status: Counter[int] = field(default_factory=Counter)  # all other responses
     aborts_by_reason: Counter[str] = field(default_factory=Counter)
@@ -52,7 +51,6 @@ class ApiCounters:
 
     def add_counts(self, other: "ApiCounters") -> None:
         self.open_connections += other.open_connections
-        self.finished_connections += other.finished_connections
         self.cached_request_count += other.cached_request_count
         self.responses_by_status.update(other.responses_by_status)
         self.aborts_by_reason.update(other.aborts_by_reason)
@@ -90,7 +88,7 @@ class ConnectionLimiter:
     """Aborts connections to stay within ApiLimits. Idle connections have no timer."""
 
     def __init__(self, limits: ApiLimits, counters: ApiCounters, table: ServerTable) -> None:
-        self.iterations = IterationLimiter()
+        self.requests = RequestQueue()
         self._limits = limits
         self._counters, self._table = counters, table
         self.max_connections = count = reserve_descriptors(limits.max_connections)
@@ -148,9 +146,7 @@ class ConnectionLimiter:
 
     def remove_connection(self, connection: LimitedConnection) -> None:
         self.finish_transfer(connection)
-        if connection in self._admitted:
-            self._admitted.remove(connection)
-            self._counters.finished_connections += 1
+        self._admitted.discard(connection)
         self._unadmitted.pop(connection, None)
         self._count_connections()
 

@@ -19,6 +19,7 @@ from time import monotonic
 
 from splitcast.http.handshake_queue import AcceptedClient, HandshakeQueue, is_abandoned
 from splitcast.http.limits import ApiCounters, ConnectionLimiter, reserve_descriptors
+from splitcast.http.request_queue import SLICE_S
 from splitcast.http.server_table import ServerTable
 
 LISTEN_BACKLOG = 4096
@@ -28,7 +29,13 @@ ACCEPT_RETRY_DELAY_S = 1.0
 # Linux doubles this size. Setting it disables autotuning, under which the kernel buffers several
 # megabytes for each client that does not read.
 SOCKET_BUFFER_BYTES = 64 * 1024
-RESPONSES_PER_HANDSHAKE = 256  # on a saturated site
+HANDSHAKE_BATCH_SIZE = 8  # in each loop iteration; it takes about as long as SLICE_S of requests
+# A client that times out before its handshake comes again, and each attempt costs as much as a
+# request. While this many wait, requests therefore get only a short slice of each iteration.
+MIN_STORM_CLIENT_COUNT, STORM_SLICE_S = 256, 0.0005
+# Once requests wait for this long, further clients would only make all of them time out.
+MAX_REQUEST_DELAY_S = 0.75
+THROTTLED_HANDSHAKE_PERIOD_S = 0.005
 # By which a process may have more connections than the one with the fewest.
 MAX_EXCESS_COUNT, MAX_EXCESS_FRACTION = 2, 1 / 32
 DEFERRAL_S, MAX_DEFERRAL_S = 0.001, 0.05
@@ -74,11 +81,11 @@ class Listener:
         self._limiter, self._counters, self._table = limiter, counters, table
         self._is_tls = is_tls
         self._handshakes = HandshakeQueue()
-        self._finished_count = 0  # finished connections at the last _start_handshakes
-        self._max_pending_count = MAX_PENDING_SOCKETS
-        if is_tls:
-            socket_limit = reserve_descriptors(limiter.max_connections + LISTEN_BACKLOG)
-            self._max_pending_count += socket_limit - limiter.max_connections
+        # Sockets that await a handshake also use the descriptors of absent connections. A full
+        # backlog would make the kernel drop a feed's SYN like any other.
+        self._max_load = MAX_PENDING_SOCKETS + reserve_descriptors(
+            limiter.max_connections + LISTEN_BACKLOG * is_tls
+        )
         self._deferral = -inf, 0.0  # the lowest load when this process began to wait, and the time
         self._overflow_counts: Counter[str] = Counter()  # by host, within one second
         self._overflow_second = 0
@@ -146,7 +153,7 @@ class Listener:
         return int(min(max(share, 0), ACCEPT_BATCH_SIZE))
 
     def _accept_connections(self) -> None:
-        count = min(self._get_share(), self._max_pending_count - self.get_pending_count())
+        count = min(self._get_share(), self._max_load - self._get_load())
         if count <= 0:
             self._pause_accepting(DEFERRAL_S)
         for _ in range(count):
@@ -165,7 +172,7 @@ class Listener:
     def _add_client(self, client: AcceptedClient) -> None:
         if self._is_tls and self._limiter.has_room():
             if not self._handshakes.client_count:
-                self._schedule_handshakes()
+                self._loop.call_soon(self._start_handshakes)
             self._handshakes.add_client(client)
         elif is_abandoned(client.socket):
             client.socket.close()
@@ -182,25 +189,21 @@ class Listener:
         counts[host] += 1
         return True
 
-    def _schedule_handshakes(self) -> None:
-        self._loop.call_soon(self._start_handshakes, self._counters.get_response_count())
-
-    def _start_handshakes(self, previous_response_count: int) -> None:
-        """Runs once per loop iteration, so all waiting requests are answered in between.
-
-        A connection that was served and closed makes room for another at once, since such clients
-        need a handshake for each request. A growing pool gets only the time that requests leave.
-        """
-        response_count = self._counters.get_response_count() - previous_response_count
-        replaced_count = min(
-            self._counters.finished_connections - self._finished_count, ACCEPT_BATCH_SIZE
+    def _start_handshakes(self) -> None:
+        """Start one batch in each iteration, or few if this process has no use for more clients."""
+        limiter = self._limiter
+        is_throttled = (
+            limiter.requests.get_delay_s() > MAX_REQUEST_DELAY_S
+            or self._counters.open_connections >= limiter.max_connections  # each evicts another
         )
-        self._finished_count = self._counters.finished_connections
-        for _ in range(1 + replaced_count + response_count // RESPONSES_PER_HANDSHAKE):
+        for _ in range(1 if is_throttled else HANDSHAKE_BATCH_SIZE):
             if client := self._handshakes.take_client():
                 self._start_connection(client)
+        is_storm = self._handshakes.client_count >= MIN_STORM_CLIENT_COUNT and not is_throttled
+        limiter.requests.slice_s = STORM_SLICE_S if is_storm else SLICE_S
         if self._handshakes.client_count:
-            self._schedule_handshakes()
+            delay_s = THROTTLED_HANDSHAKE_PERIOD_S if is_throttled else 0
+            self._loop.call_later(delay_s, self._start_handshakes)
         self._share_pending_count()
 
     def _start_connection(self, client: AcceptedClient) -> None:

@@ -22,11 +22,11 @@ from splitcast.http.handshake_queue import (
     is_abandoned,
     read_input_age_s,
 )
-from splitcast.http.iteration_limit import MIN_CONNECTION_COUNT
 from splitcast.http.job_queue import JobResult
 from splitcast.http.large_response import LargeResponse
-from splitcast.http.limits import ConnectionLimiter
+from splitcast.http.limits import SMALL_TRANSFER_BYTES, ConnectionLimiter
 from splitcast.http.request_parser import Request, RequestParser, WaitingClient
+from splitcast.http.request_queue import MIN_CONNECTION_COUNT
 from splitcast.http.responses import (
     RETRY_HEADER,
     HttpError,
@@ -42,12 +42,14 @@ from splitcast.system.clocks import read_monotonic
 
 MAX_BUFFERED_BODY_BYTES = 32 * 1024  # that the kernel accepts while this process is paused
 MAX_OPERATIONS_PER_CALLBACK = 32  # parser calls and responses before other connections run
+_QUEUED_PREFIXES = b"GET /v1/forecast", b"GET /v1/routes"  # other requests are urgent
 
 
 class HttpConnection(asyncio.Protocol):
     """Owns one client's socket and unparsed input, and answers its requests in order."""
 
     __slots__ = (
+        "_authorization",
         "_chunks",
         "_counters",
         "_descriptor",
@@ -63,8 +65,10 @@ class HttpConnection(asyncio.Protocol):
         "_is_write_paused",
         "_limiter",
         "_parser",
+        "_queued_input",
         "_refusing_head",
         "_rejection",
+        "_requests",
         "_router",
         "_transport",
         "_wait_start_time",
@@ -75,6 +79,7 @@ class HttpConnection(asyncio.Protocol):
     def __init__(self, router: Router, limiter: ConnectionLimiter) -> None:
         self.last_request_time = read_monotonic()
         self.is_authenticated = False
+        self._authorization: bytes | None = None  # the header of its last authenticated request
         self._is_admitted = False  # by the limiter, so that it may send further requests
         self._is_last_response = False
         self._wait_start_time = -inf  # since when the client has awaited the next response
@@ -83,7 +88,8 @@ class HttpConnection(asyncio.Protocol):
         self._counters = router.counters
         self._head: Head | None = None  # of its last forecast request
         self._refusing_head: LimitedHead | None = None  # while its 429 is delayed
-        self._limiter = limiter
+        self._limiter, self._requests = limiter, limiter.requests
+        self._queued_input = b""  # precedes `_input`, and awaits its turn in `_requests`
         self._parser: RequestParser | None = None  # created on first use
         self._input = b""  # received and not yet parsed
         self._chunks: Iterator[bytes] | None = None  # the rest of a large response
@@ -113,7 +119,12 @@ class HttpConnection(asyncio.Protocol):
         is safe. It saves a twentieth of the CPU time of a request.
         """
         head, now = self._head, clock_gettime(CLOCK_BOOTTIME)
-        if head is not None and self._is_idle and (response := head.answer_request(data, now)):
+        if (
+            head is not None
+            and self._is_idle
+            and not self._requests.is_active
+            and (response := head.answer_request(data, now))
+        ):
             self.last_request_time = now
             try:
                 sent_bytes = write(self._descriptor, response)
@@ -132,16 +143,47 @@ class HttpConnection(asyncio.Protocol):
             self._transport.write(unsent_data)
             self._update_flow_control()
         else:
-            self._limiter.iterations.count_request(self._transport)
+            self._requests.count_request()
 
     def _receive_plaintext(self, data: bytes) -> None:
         """Answer what the connection's previous head has not."""
         if self._is_closing:
             return
+        if self._requests.is_active and self._is_idle and not self._may_skip_queue(data):
+            self._is_idle, self._is_waiting, self._queued_input = False, True, data
+            self._requests.add_callback(self._authorization, self._answer_queued_input)
+            return
+        self._answer_plaintext(data)
+        if self._counters.open_connections >= MIN_CONNECTION_COUNT:
+            self._requests.count_request()
+
+    def _may_skip_queue(self, data: bytes) -> bool:
+        """A new client has already waited for its handshake. Queued input has no memory limit."""
+        is_urgent = not (data.startswith(_QUEUED_PREFIXES) and (self._head or self._parser))
+        return len(data) > SMALL_TRANSFER_BYTES or (
+            is_urgent and self._requests.admit_urgent_request()
+        )
+
+    def _answer_queued_input(self) -> None:
+        data, self._queued_input = self._queued_input, b""
+        if self._transport.is_closing():
+            return
+        self._is_waiting = False
+        if not self._transport.is_reading():  # further input, or its end, has followed
+            self._input = data + self._input
+            self._process_input()
+            return
+        self._is_idle = True
+        if self._head and (response := self._head.answer_request(data, read_monotonic())):
+            self.write_event(response)
+        else:
+            self._answer_plaintext(data)
+
+    def _answer_plaintext(self, data: bytes) -> None:
         head = self._router.head_cache.find_head(data) if self._is_idle else None
         response = None
         if head is not None and head is not self._head and self._admit_connection():
-            self._head, self.is_authenticated = head, True
+            self._head, self.is_authenticated, self._authorization = head, True, head.authorization
             self.last_request_time = read_monotonic()
             response = head.answer_request(data, self.last_request_time)
         if response:
@@ -153,8 +195,6 @@ class HttpConnection(asyncio.Protocol):
         else:
             self._input += data
             self._process_input()
-        if self._counters.open_connections >= MIN_CONNECTION_COUNT and self._is_idle:
-            self._limiter.iterations.count_request(self._transport)
 
     def _write_refusal(self) -> None:
         """Reading has gone on meanwhile, unless more input came: pausing it costs system calls."""
@@ -163,8 +203,13 @@ class HttpConnection(asyncio.Protocol):
             self.write_event(head.get_refusal())
             self._resume_processing()
 
-    def eof_received(self) -> None:
+    def eof_received(self) -> bool:
+        """Return True to keep the connection for a queued request whose client still waits."""
         self._write_refusal()
+        if not self._queued_input:
+            return False
+        client_socket = self._transport.get_extra_info("socket")
+        return not has_client_timed_out(client_socket, read_input_age_s(client_socket))
 
     def pause_writing(self) -> None:
         self._is_write_paused = True
@@ -217,7 +262,16 @@ class HttpConnection(asyncio.Protocol):
 
     def _schedule_processing(self) -> None:
         self._is_waiting = True
-        asyncio.get_running_loop().call_soon(self._resume_processing)
+        asyncio.get_running_loop().call_soon(self._resume_in_turn, self._chunks is not None)
+
+    def _resume_in_turn(self, is_urgent: bool) -> None:
+        """Thousands of connections can resume in one iteration, as at the end of a hold."""
+        if self._requests.is_active and not is_urgent:
+            self._requests.add_callback(self._authorization, self._resume_processing)
+        else:
+            self._resume_processing()
+            if self._counters.open_connections >= MIN_CONNECTION_COUNT:
+                self._requests.count_request()
 
     def _resume_processing(self) -> None:
         self._is_waiting = False
@@ -245,6 +299,7 @@ class HttpConnection(asyncio.Protocol):
         response = self._router.answer_request(request)
         if request.grant is not None:
             self.is_authenticated, self.last_request_time = True, read_monotonic()
+            self._authorization = request.headers.get(b"authorization")
             self._is_last_response = not self._admit_connection()
             if isinstance(response, EventStream) and not self._is_admitted:
                 message = "the site has its maximum number of connections"
@@ -283,7 +338,8 @@ class HttpConnection(asyncio.Protocol):
             self._record_timeout()
             request.has_waited = True
             self._parser.requests.insert(0, request)
-            self._resume_processing()
+            # A layout that was rendered for the request could be evicted before a later turn.
+            self._resume_in_turn(request.method != b"GET" or request.rendering is not None)
 
     def _reject_abandoned_change(self, request: Request) -> bool:
         """A client that has left may have sent a correction since, also to another process."""

@@ -61,6 +61,7 @@ class Head:
         "_suffix_start",
         "_version",
         "_versions",
+        "authorization",
         "is_cached",
     )
 
@@ -73,7 +74,7 @@ class Head:
         forecasts: ForecastService,
         counters: ApiCounters,
     ) -> None:
-        self.is_cached = True
+        self.is_cached, self.authorization = True, request.headers.get(b"authorization")
         self._backend, self._forecasts, self._counters = backend, forecasts, counters
         self._known_tags = request.headers.get(b"if-none-match")
         self._response_headers = response_headers

@@ -10,8 +10,8 @@ from contextlib import suppress
 from os import write
 from time import CLOCK_BOOTTIME, clock_gettime
 
-from splitcast.http.iteration_limit import MIN_CONNECTION_COUNT
 from splitcast.http.limits import ConnectionLimiter
+from splitcast.http.request_queue import MIN_CONNECTION_COUNT
 from splitcast.http.tls import ServerContexts
 from splitcast.server.connection import HttpConnection
 from splitcast.server.router import Router
@@ -86,7 +86,7 @@ class HttpsConnection(HttpConnection):
             if (
                 head is not None
                 and self._is_idle
-                and not self._is_session_closed
+                and not (self._is_session_closed or self._requests.is_active)
                 and (response := head.answer_request(plaintext, now))
             ):
                 self.last_request_time = now
