@@ -234,6 +234,37 @@ def test_new_detector_recomputes_only_its_block_and_the_others_keep_their_foreca
     assert np.isfinite(after.values[-1]).all()
 
 
+@pytest.mark.parametrize("first_index", [1, 7])
+def test_detector_trains_on_each_batch_of_the_set_in_which_the_partition_changes(
+    region, first_index
+):
+    """The last block is split and moves to the front, which also moves all other windows."""
+    history, manifest, change_step = region.histories["hub"], region.manifest, 29
+    *kept, last = (block.detector_ids for block in history.blocks)
+    results = train_hub(region, range(change_step))
+    partition = (last[:4], *kept[first_index:], last[4:], *kept[:first_index])
+    changed = SiteHistory(
+        manifest.parameters, history.detector_ids, (), {}, partition, history.blocks
+    )
+    flows = read_block_flows(history)
+    add_flows(changed.get_block(last[0]), NOON, flows[:, :4])
+    add_flows(changed.get_block(last[4]), NOON, flows[:, 4:])
+    region.histories["hub"] = changed
+    region.models["hub"] = region.models["hub"].reconfigure(manifest, CONFIG, partition)
+    results += train_hub(region, range(change_step, 2 * SET_LENGTH))
+    members = {blocks.compute_block_id(ids): ids for ids in (*partition, last)}
+    batch_counts = Counter(
+        key
+        for key, _, _ in {
+            (key, step // SET_LENGTH, step % CYCLE_LENGTH)
+            for step, result in enumerate(results)
+            for block_id in result.trained_blocks
+            for key in members[block_id]
+        }
+    )
+    assert batch_counts == dict.fromkeys(history.detector_ids, 2 * CYCLE_LENGTH)
+
+
 def test_new_model_refreshes_a_limited_number_of_its_unchanged_blocks(region, calls):
     model, history = region.models["hub"], region.histories["hub"]
     predict_hub(model, history)

@@ -7,6 +7,7 @@ One block trains in every step. Of many blocks, each trains once on each batch, 
 A site with a lower `use_limit` trains only in the last cycles of a set, and is idle in the others.
 """
 
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from splitcast.protocol.batch_schedule import CYCLE_LENGTH
@@ -48,6 +49,25 @@ class BlockSchedule:
         self.last_offsets = {x.block_index: y for y, turns in enumerate(self._turns) for x in turns}
         # Each block trains so often that it keeps its batches and its attention in memory.
         self.has_long_windows = block_count < cycle_count or cycle_count == 1
+        self._inherited_turns: dict[int, list[BlockTurn]] = {}  # by step
 
     def get_turns(self, step: int) -> list[BlockTurn]:
-        return self._turns[step % self.set_length]
+        return self._inherited_turns.get(step, self._turns[step % self.set_length])
+
+    def inherit_turns(
+        self, previous: "BlockSchedule", step: int, successors: Mapping[int, Sequence[int]]
+    ) -> None:
+        """Keep the windows of `previous` until the set of `step` ends, after a new partition.
+
+        A window depends on the block's index, so a block could otherwise miss the whole set.
+        `successors` has, by previous index, the indexes of the blocks that have its detectors.
+        """
+        inheriting = {index for indexes in successors.values() for index in indexes}
+        for later_step in range(step, step - step % self.set_length + self.set_length):
+            turns = {
+                index: turn._replace(block_index=index)
+                for turn in previous.get_turns(later_step)
+                for index in successors[turn.block_index]
+            }
+            others = [x for x in self.get_turns(later_step) if x.block_index not in inheriting]
+            self._inherited_turns[later_step] = [*turns.values(), *others]

@@ -49,6 +49,7 @@ class SiteModel:
     _prepared_edges: tuple[Manifest, dict[str, EdgeSlots]] | None = None
     _prepared_layout: tuple[Manifest, Partition, SiteLayout] | None = None
     _loss = 0.0
+    _trained_step: int | None = None  # of the last `train_batch`
     _has_updated = False  # since the last `load_weights`
     _schedule = BlockSchedule(1, 1)
 
@@ -76,6 +77,7 @@ class SiteModel:
         model._network.adopt_live_versions(self._network)
         if is_comparable:
             model._batches.adopt_batches(self._batches)
+            model._inherit_turns(self)
         return model
 
     def prepare_edges(self, manifest: Manifest) -> dict[str, EdgeSlots]:
@@ -121,7 +123,7 @@ class SiteModel:
         The loss is that of the target's last batch.
         """
         assert self._history is not None, "encode_batch has not been called"
-        self._has_updated = True
+        self._has_updated, self._trained_step = True, batch.step
         results = {}
         for quantity, model in self._models.items():
             returned = [item for item in returned_gradients if item[0].samples.quantity == quantity]
@@ -215,6 +217,17 @@ class SiteModel:
         self.has_discarded_state = not target.load_state(state)
         for model in others:
             model.load_state(select_member(state, model.quantity))
+
+    def _inherit_turns(self, previous: "SiteModel") -> None:
+        step = self._trained_step = previous._trained_step
+        old_blocks, new_blocks = (x._network.layout.blocks for x in (previous, self))
+        if step is not None and min(len(old_blocks), len(new_blocks)) > 1:
+            indexes = {key: x for x, block in enumerate(new_blocks) for key in block.detector_ids}
+            successors = {
+                index: sorted({indexes[key] for key in block.detector_ids if key in indexes})
+                for index, block in enumerate(old_blocks)
+            }
+            self._schedule.inherit_turns(previous._schedule, step, successors)
 
     def _build_parts(
         self,
