@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from splitcast.compiler.executor import CompiledFunction
+from splitcast.compiler.gather import gather_rows
 from splitcast.compiler.loops import list_supported_targets
 
 pytestmark = pytest.mark.parametrize(
@@ -116,3 +117,15 @@ def test_random_programs_equal_numpy_and_write_nothing_outside_their_arrays(targ
             actual = compiled.run(*(item[1:-1] for item in padded))
             for pair in zip(actual + padded, expected + expected_padded, strict=True):
                 assert np.array_equal(*pair), seed
+
+
+@pytest.mark.parametrize("width", [1, 3, 4, 7, 16, 21, 133])
+def test_gathered_rows_equal_numpy_for_every_16_bit_value(target, width):
+    codes = np.resize(np.arange(1 << 16, dtype=np.uint16), (1 + (1 << 16) // width, width))
+    indexes = np.random.default_rng(0).permutation(len(codes))[None].repeat(2, axis=0)
+    halves = codes.view(np.float16)
+    expected = halves[indexes].astype(np.float32)
+    np.testing.assert_array_equal(gather_rows(halves, indexes, 1, target), expected, strict=True)
+    expected = np.where(codes == 0xFFFF, np.nan, codes / np.float32(60))[indexes]
+    np.testing.assert_array_equal(gather_rows(codes, indexes, 60, target), expected, strict=True)
+    assert gather_rows(codes, indexes[:, :0], 1, target).shape == (2, 0, width)

@@ -24,6 +24,7 @@ WORD, FLOAT, POINTER = ir.IntType(64), ir.FloatType(), ir.PointerType()
 # argument index, an offset and three strides. The first operand is the output.
 FIELD_COUNT, OPERAND_COUNT = 5, 4
 TILE_ROW_COUNT = 6  # of a product. With 2 or 4 vectors per row, the sums fit 16 or 32 registers.
+PREFETCH_ROW_COUNT = 12  # by which a gather requests its rows ahead
 SQRT_HALF_BITS = 0x3F3504F3  # of the float32
 COMPARISONS = {"less": "<", "less_equal": "<=", "greater": ">", "greater_equal": ">="}
 FLOAT_INSTRUCTIONS = {"add": "fadd", "subtract": "fsub", "multiply": "fmul", "divide": "fdiv"}
@@ -128,6 +129,22 @@ class LoopBuilder(ir.IRBuilder):  # type: ignore[misc]
                 return self.call_intrinsic(INTRINSICS[operation], *values)
         names = FLOAT_INSTRUCTIONS if is_float else INTEGER_INSTRUCTIONS
         return getattr(self, names[operation])(*values)
+
+    def convert_halves(self, bits: Value) -> Value:
+        """Return the float16 values of 32-bit `bits`. Not every processor has that instruction."""
+        fill, kind = partial(fill_vector, bits), get_vector_type("f4", bits.type.count)
+        magnitude = self.shl(self.and_(bits, fill(0x7FFF)), fill(13))
+        value = self.bitcast(magnitude, kind)
+        finite = self.bitcast(self.fmul(value, fill_vector(value, 2.0**112)), bits.type)
+        is_finite = self.icmp_signed("<", magnitude, fill(0x7C00 << 13))
+        result = self.select(is_finite, finite, self.or_(magnitude, fill(0x7F800000)))
+        return self.bitcast(self.or_(result, self.shl(self.lshr(bits, fill(15)), fill(31))), kind)
+
+    def prefetch(self, pointer: Value) -> None:
+        options = [ir.IntType(32)(item) for item in (0, 3, 1)]  # a read of data, into all caches
+        function_type = ir.FunctionType(ir.VoidType(), [POINTER, *(x.type for x in options)])
+        function = self.module.declare_intrinsic("llvm.prefetch.p0", fnty=function_type)
+        self.call(function, [pointer, *options])
 
     def _convert(self, value: Value, source: str, target: str) -> Value:
         kind = get_vector_type(target, value.type.count)
@@ -320,6 +337,41 @@ def emit_transposition(builder: LoopBuilder, lanes: int) -> None:
             builder.store(vector, builder.advance(output, WORD(index), output_stride), align=1)
 
 
+def emit_gather(builder: LoopBuilder, dtype: str, lanes: int) -> None:
+    """Convert the rows of the first input that the second names. The last vector is shifted back.
+
+    The parameter is the divisor of unsigned integers, whose highest value becomes NaN.
+    """
+    divisor, _, row_count, column_count = builder.load_words(builder.function.args[0], 1, 4)
+    output, source, indexes = load_operands(builder, 3)
+    last_row, last_column = builder.sub(row_count, WORD(1)), builder.sub(column_count, WORD(lanes))
+    kind = get_vector_type("f4", lanes)
+    divisors = builder.insert_element(kind(None), builder.sitofp(divisor, FLOAT), WORD(0))
+    divisors = builder.broadcast(divisors, lanes)
+
+    def locate_row(row: Value) -> Value:
+        position = builder.call_intrinsic("smin", row, last_row)
+        index = builder.load(builder.advance(indexes.pointer, position, WORD(8)), typ=WORD)
+        return builder.advance(source.pointer, index, source.row_stride)
+
+    with builder.repeat(WORD(0), row_count) as row:
+        current, later = locate_row(row), locate_row(builder.add(row, WORD(PREFETCH_ROW_COUNT)))
+        results = builder.advance(output.pointer, row, output.row_stride)
+        builder.prefetch(builder.advance(later, builder.sub(column_count, WORD(1)), WORD(2)))
+        with builder.repeat(WORD(0), column_count, lanes) as first_column:
+            column = builder.call_intrinsic("smin", first_column, last_column)
+            builder.prefetch(builder.advance(later, column, WORD(2)))
+            stored = builder.load_vector(builder.advance(current, column, WORD(2)), "u2", lanes)
+            bits = builder.zext(stored, get_vector_type("i4", lanes))
+            if dtype == "f2":
+                values = builder.convert_halves(bits)
+            else:
+                is_missing = builder.icmp_signed("==", bits, fill_vector(bits, 0xFFFF))
+                values = builder.fdiv(builder.sitofp(bits, kind), divisors)
+                values = builder.select(is_missing, fill_vector(values, math.nan), values)
+            builder.store(values, builder.advance(results, column, WORD(4)), align=1)
+
+
 def build_module(loops: list[Any], data_offset: int) -> Value:
     """Return `run_instructions(table, table size, NumPy arrays)`, followed by the `loops`."""
     module = ir.Module()
@@ -347,6 +399,8 @@ def build_module(loops: list[Any], data_offset: int) -> Value:
                     emit_product(builder, variant, lanes)
                 elif operation == "transpose":
                     emit_transposition(builder, lanes)
+                elif operation == "gather":
+                    emit_gather(builder, variant[0], lanes)
                 else:
                     emit_elementwise(builder, operation, variant, lanes)
                 builder.ret_void()

@@ -27,7 +27,7 @@ CONSTANT_ALIGNMENT = 16
 
 _get_signature = attrgetter("shape", "dtype")
 _get_encoder = cache(InstructionEncoder)
-_ITEMS_OFFSET = tuple.__basicsize__
+ITEMS_OFFSET = tuple.__basicsize__
 
 
 class _Workspace(threading.local):
@@ -82,7 +82,7 @@ class CompiledFunction:
             memory = _workspace.memory = allocate_aligned(workspace_size, np.uint8)
         outputs = [*starmap(np.empty, output_signatures)]
         arguments = (constants, memory, *map(np.ascontiguousarray, inputs), *outputs)
-        run_table(id(arguments) + _ITEMS_OFFSET)
+        run_table(id(arguments) + ITEMS_OFFSET)
         return outputs
 
     def get_programs(self) -> dict[object, Program]:

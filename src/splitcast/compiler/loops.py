@@ -46,7 +46,12 @@ class Target(NamedTuple):
             for lane_count in self.list_lane_counts()
             for vector_count in range(1, self.register_count // 8 + 1)
         ]
-        return elementwise + transpositions + products
+        gathers = [
+            Loop("gather", (dtype,), lane_count)
+            for dtype in ("f2", "u2")
+            for lane_count in self.list_lane_counts()
+        ]
+        return elementwise + transpositions + products + gathers
 
     def list_lane_counts(self) -> list[int]:
         """A loop on tiles has a variant for each, since a vector must fit into its matrix."""

@@ -30,7 +30,7 @@ LOCK_TIMEOUT_S, POLL_PERIOD_S = 10.0, 0.05  # the site that holds the lock may b
 _PROTOTYPE = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_int64, ctypes.c_void_p)
 _DATA_OFFSET = object.__basicsize__  # of an ndarray's data pointer, which NumPy's ABI fixes
 
-_EntryPoint = Callable[[int, int, int], None]
+_EntryPoint = Callable[[int | bytes, int, int], None]
 
 _loaded: dict[Target, tuple[mmap.mmap, _EntryPoint]] = {}
 

@@ -19,7 +19,7 @@ from splitcast.history.reports import (
     find_stale_starts,
     find_suspect_spans,
 )
-from splitcast.history.ring import Ring
+from splitcast.history.ring import NO_ROW, Ring
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause
 from splitcast.history.screening.closures import find_nearby_detectors
@@ -37,6 +37,7 @@ SHIFT_FLAGS = ("implausible", "undecided", "disrupted")
 READING_FLAGS = ("stuck", "closed", *SHIFT_FLAGS)
 WINDOW_SAMPLE_COUNT = 499  # prime, so that the samples cover every time of day
 MIN_SAMPLE_COUNT = 12
+RECORDED_VERSION_COUNT = 32  # for `has_changed_before`
 
 _Result = TypeVar("_Result")
 _Rows = tuple[Integers, dict[Quantity, Floats]]  # row numbers, and their values [row, D]
@@ -73,6 +74,8 @@ class History:
         self.saving_method: WeakMethod[Callable[[History], None]] | None = None
         # Results from means older than PAST_AGE_S. It is replaced when any of those changes.
         self.past_results: dict[object, Any] = {}
+        # The newest versions, each with the first row whose means it has rewritten.
+        self._rewritten_rows: tuple[tuple[int, int], ...] = ()
         self._next_deferred: DeferredReadings | None = None  # for the next deferred write
         self._has_input = False
         self._columns = {detector_id: index for index, detector_id in enumerate(detector_ids)}
@@ -272,6 +275,7 @@ class History:
             is_outdated = other.needs_reload or other.exclusions != self.exclusions
             self.needs_reload = self._has_input and is_outdated
             self.is_loaded = self._readings.has_past_change = True
+            self._readings.first_rewritten_row = 0
             self._publish_changes()
 
     def save_readings(self) -> None:
@@ -346,8 +350,16 @@ class History:
         ring = self._readings.means.get(quantity or self.parameters.target)
         if ring is None:
             return np.full((*end_times.shape, len(self.detector_ids)), np.nan, np.float32)
-        means = ring.read_rows(end_times // self.grid.interval_s - 1)
-        return means.astype(np.float32, copy=False)
+        return ring.read_floats(end_times // self.grid.interval_s - 1)
+
+    def has_changed_before(self, end_time: int, version: int) -> bool:
+        """Return False only if `read_means` up to `end_time` is the same as at `version`.
+
+        A mean that has merely left the window counts as unchanged.
+        """
+        rows = [row for number, row in self._rewritten_rows if number > version]
+        is_recorded = len(rows) < RECORDED_VERSION_COUNT
+        return not is_recorded or min(rows, default=NO_ROW) < end_time // self.grid.interval_s
 
     def get_mean_ring(self, quantity: Quantity) -> Ring:
         """Return the ring of read_means, by the last row of each bin. Do not write to it."""
@@ -526,6 +538,9 @@ class History:
             self.latest_timestamp = latest_row * self.grid.interval_s if latest_row >= 0 else None
             if self._readings.has_past_change:
                 self._readings.has_past_change, self.past_results = False, {}
+            entry = self.version + 1, self._readings.first_rewritten_row
+            self._rewritten_rows = (*self._rewritten_rows, entry)[-RECORDED_VERSION_COUNT:]
+            self._readings.first_rewritten_row = NO_ROW
             self.version += 1
             self._next_deferred = None
             self._health = None  # which would keep replaced readings in memory

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from splitcast.compiler.gather import gather_rows
 from splitcast.schema.arrays import Floats, Integers, mask_values
 
 NO_ROW = np.iinfo(np.int64).max  # later than every row
@@ -70,6 +71,14 @@ class Ring:
                 stored = self._values.take(indices, axis=0)
         return _decode_values(stored, denominator) if denominator else stored
 
+    def read_floats(self, rows: Integers) -> Floats:
+        """Like `read_rows`, but as float32 whatever the ring's dtype."""
+        with self._lock:
+            indices = self._find_row_indices(rows)
+            if self._values.itemsize == 2:
+                return gather_rows(self._values, indices, self._denominator)
+            return self._values.take(indices, axis=0).astype(np.float32, copy=False)
+
     def find_last_rows(self, rows: range, columns: Integers) -> Integers:
         """Return, for each of columns, the last of rows that has a value of 0 or more, or -1."""
         last_rows = np.full(len(columns), -1)
@@ -119,8 +128,11 @@ class Ring:
             if is_inside and start + len(rows) < len(self._values):
                 return slice(start, start + len(rows))
             rows = np.arange(rows.start, rows.stop)
-        ages = (self.latest_row - rows).view(np.uint64)
-        return np.where(ages < len(self._values) - 1, rows % self.capacity, -1)
+        return self._find_row_indices(rows)
+
+    def _find_row_indices(self, rows: Integers) -> Integers:
+        ages, fill_index = (self.latest_row - rows).view(np.uint64), len(self._values) - 1
+        return np.where(ages < fill_index, rows % self.capacity, fill_index)
 
 
 def gather_columns(rings: Sequence[Ring], rows: Integers, columns: Sequence[Integers]) -> Floats:
@@ -135,10 +147,10 @@ def gather_columns(rings: Sequence[Ring], rows: Integers, columns: Sequence[Inte
     count = 0
     for ring, ring_columns in zip(rings, columns, strict=True):
         with ring._lock:
-            (row_count, width), latest_row = ring._values.shape, ring.latest_row
+            width, latest_row = ring._values.shape[1], ring.latest_row
             if (ring_offsets := offsets.get((latest_row, width))) is None:
                 if latest_row not in indices:
-                    indices[latest_row] = np.asarray(ring._find_indices(rows.ravel())) % row_count
+                    indices[latest_row] = ring._find_row_indices(rows.ravel())
                 ring_offsets = offsets[latest_row, width] = indices[latest_row] * width
             values, denominator = ring._values.ravel(), ring._denominator
             for column in ring_columns.tolist():  # `take` is faster than an index of two axes

@@ -56,6 +56,7 @@ class ScreenedReadings:
         self.screener = Screener(grid, self.target, parameters.unit, self._readings, nearby)
         self.snapshot: Snapshot | None = None  # for the first update_means, after all write_rows
         self.has_past_change = False  # of a mean older than PAST_AGE_S; the owner resets it
+        self.first_rewritten_row = NO_ROW  # of the means; the owner resets it too
         self._changed_row: int | None = None
         self._first_row = NO_ROW
         self._ongoing_rows = np.full(self._width, NO_ROW)
@@ -197,6 +198,7 @@ class ScreenedReadings:
             start = min(start, target_row, self._shift_rows[0])
         self._shift_rows, self._closure_rows = shift_rows, closure_rows
         self.has_past_change |= start < latest_row - PAST_AGE_S // self.grid.interval_s
+        self.first_rewritten_row = min(self.first_rewritten_row, start)
         stop = latest_row + self.grid.rows_per_bin
         for ring in self.means.values():
             ring.advance_to(stop - 1)
