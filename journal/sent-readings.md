@@ -21,6 +21,17 @@ Two parts of the first version were replaced. It blocked all sent times when the
 A tester then found that it took pools without digests for unchanged ([QH2](bugs/bug-qh2-pools-without-digests.md)). They are now blocked, so an upgrade from 0.7.0 withholds the past that it has sent.
 The same tester showed that a large correction also changes the times before it, through the detector's levels ([QH6](bugs/bug-qh6-correction-changes-earlier-times.md)). The backtests below predate that fix.
 
+## The live value of a blocked pool
+At first, a block emptied the live slot too, so constant corrections kept a site's embeddings empty ([MB19](bugs/bug-mb19-corrections-withhold-live-embeddings.md)). `model/held_pools.py` now keeps the
+last live labels and inputs of each detector, and gives them to a blocked pool until the origin moves. The rules for pools still apply to them, so new settings take effect at once.
+
+| Choice | Alternative |
+|---|---|
+| The labels and expectations are saved once per origin: 24 bytes per sent detector and quantity. | The encoder's inputs would add 212 bytes, about 3 MB a minute at a hub with 150 neighbors. Saving nothing leaves a new trainer empty for up to an interval. |
+| Only a live row counts as sending its origin. | Before, a training batch did too, so a change just after it blocked an origin that had no value to keep. |
+| A changed pool also keeps the first value of the next origin. | A large site reads that origin's inputs ahead, so they may precede the change, and the next reading of them gave a second value. Comparing the versions of the inputs would spare the fresh ones, but must pass through three modules. |
+| A held pool ignores new readings. | Its learned channels could follow those of `group_size` members, which needs a second kind of digest. |
+
 ## Cost
 Backtests with and without the change: one seed, interleaved ownership, the first 30 days of METR-LA (speed, `low_count = 0`) and 25 of AMSTERDAM (flow), 1,500 initial updates, the middle span. Cells are the joint MAE at 15, 30 and 60 minutes.
 

@@ -19,6 +19,7 @@ from tests.model.support import create_manifest, generate_flows
 from tests.support.engine import START_WALL, EngineDriver
 
 INTERVAL_S, DAY_ROWS, FIRST_ROW = 300, 288, 3 * 288 + 100
+SLOT = 1  # of the first detector's group
 CONFIG = ModelConfig(outage_fraction=0, late_fraction=0, level_count=1000)
 
 
@@ -116,6 +117,10 @@ def test_change_of_one_detector_gives_no_time_a_second_value(kind, is_restarted)
     after = site.encode_past() | {0: site.encode_live()}
     first, second = (np.array([item[time] for time in before]) for item in (before, after))
     is_sent = second.any(axis=2)
+    if (
+        is_restarted and not second[-1, SLOT, :2].any()
+    ):  # the live row repeats only its expectations
+        first[-1, SLOT, :2] = 0
     assert np.abs(second - first)[is_sent].max() < 0.03  # the levels follow all readings
     assert is_sent.sum(axis=0).max() > 20  # the other group is still sent
     site.advance_rows(1)
@@ -239,15 +244,71 @@ def test_time_that_was_sent_live_before_a_restart_is_not_sent_again():
     assert site.encode_time(row) == [False, False]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="MB19: each correction withholds the present"
-)
 def test_pool_is_sent_although_an_old_reading_changes_in_every_interval():
-    site, complete_counts = Site(), []
+    site = Site()
     site.encode_past()
     for row in range(FIRST_ROW - 60, FIRST_ROW - 57):
         site.advance_rows(1)
-        assert site.encode_live().any()
-        change_first_detector(site, "correction", slice(row, row + 1))
-        complete_counts.append(int(site.encode_live().all()))
-    assert any(complete_counts)
+        before = site.encode_live()
+        assert before.all()
+        for rows in (slice(row, row + 1), slice(2 * DAY_ROWS, 3 * DAY_ROWS - 150)):
+            change_first_detector(site, "correction", rows)
+            assert np.array_equal(site.encode_live()[SLOT], before[SLOT])
+            assert site.encode_live().all()
+        site.replace_model()
+        assert np.array_equal(site.encode_live()[SLOT], before[SLOT])
+    row = site.row
+    site.advance_rows(30)
+    assert site.encode_time(row) == [True, False]
+
+
+@pytest.mark.parametrize("is_corrected_first", [False, True])
+def test_next_process_repeats_the_expectations_of_a_corrected_pool(is_corrected_first):
+    site, rows = Site(), slice(2 * DAY_ROWS + 90, 2 * DAY_ROWS + 105)
+    site.advance_rows(1)
+    before = site.encode_live()
+    if is_corrected_first:
+        change_first_detector(site, "correction", rows)
+        site.encode_live()
+    for _ in range(2):
+        site.run_steps()
+        change_first_detector(site, "correction", rows)
+        site.start_engine(SavedState(Provenance.SAVED, site.engine.checkpoint))
+        after = site.encode_live()
+        assert np.array_equal(after[SLOT, 2:], before[SLOT, 2:])
+        assert not after[SLOT, :2].any() and after[1 - SLOT].all()
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_correction_does_not_withhold_an_origin_that_was_not_sent(is_restarted):
+    site = Site()
+    site.advance_rows(1)
+    site.run_steps()
+    site.advance_rows(1)
+    site.encode_past(1)
+    change_first_detector(site, "correction", slice(DAY_ROWS, DAY_ROWS + 5))
+    if is_restarted:
+        site.start_engine(SavedState(Provenance.SAVED, site.engine.checkpoint))
+    assert site.encode_live().all()
+
+
+def test_inputs_that_were_read_before_a_correction_give_their_origin_no_second_value():
+    site = Site()
+    site.advance_rows(1)
+    site.encode_live()
+    site.advance_rows(1)
+    network, origin = site.engine.model._network, get_time(site.row)
+    outdated = network.blocks[0].read_live_inputs(site.history, origin)
+    change_first_detector(site, "correction", slice(2 * DAY_ROWS + 90, 2 * DAY_ROWS + 105))
+    first, second = (
+        network.gather_chunk(
+            0,
+            "flow",
+            {0: x.quantities["flow"].encoder_inputs},
+            np.array([origin]),
+            origin,
+            site.history,
+        ).expectations[0, :, SLOT]
+        for x in (outdated, network.blocks[0].read_live_inputs(site.history, origin))
+    )
+    assert first.all() and np.array_equal(first, second)

@@ -24,7 +24,7 @@ is_dead = [random.random(len(names)) < dead_share for names in partition]
 
 def pack_blocks(row_count):
     blocks = [
-        np.ones((row_count, encoder_inputs._ROW_COUNT, len(x)), np.float32) for x in partition
+        np.ones((row_count, encoder_inputs.PACKED_ROW_COUNT, len(x)), np.float32) for x in partition
     ]
     for block, mask in zip(blocks, is_dead, strict=True):
         block[:, -1], block[:, -5:-2] = 100, ~mask

@@ -17,7 +17,7 @@ model = SiteModel(create_hub_manifest(400, 8, history_days=28), "hub", ModelConf
 site, random = model._network, np.random.default_rng(0)
 is_dead, has_reading = random.random(400) < dead_share, np.ones((3, 400), bool)
 change_rates = np.array([dead_share / (1 - dead_share), 1]) / (8 * 288)
-packed, sizes = np.full((1, encoder_inputs._ROW_COUNT, 400), 100, np.float32), []
+packed, sizes = np.full((1, encoder_inputs.PACKED_ROW_COUNT, 400), 100, np.float32), []
 for row in range(29 * 288):
     is_dead ^= random.random(400) < change_rates[is_dead.astype(int)]
     has_reading[1] = has_reading[2]

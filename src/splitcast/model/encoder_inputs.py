@@ -11,17 +11,20 @@ from splitcast.history.history import History
 from splitcast.history.site_history import SiteHistory
 from splitcast.model.config import ModelConfig
 from splitcast.model.disclosure import BLOCKED_LABEL, DisclosureRules
-from splitcast.model.features import ENCODER_FEATURE_COUNT, EXPECTATION_COUNT, Inputs
+from splitcast.model.features import ENCODER_FEATURE_COUNT, Inputs
+from splitcast.model.packed_rows import (
+    EXPECTATION_ROWS,
+    HAS_PROFILE_ROW,
+    HAS_READING_ROWS,
+    MEAN_COUNT_ROW,
+    PACKED_ROW_COUNT,
+    RECENT_DIGEST_ROW,
+)
 from splitcast.model.pool_ledger import LIVE_SPAN_S, PAST_SPAN_S, PoolLedger, hash_name
 from splitcast.model.sent_readings import SentReadings
 from splitcast.model.site_layout import SiteLayout
 from splitcast.schema.arrays import Booleans, Floats, Integers
 
-# The rows of a packed array, after the features.
-_EXPECTATIONS = slice(ENCODER_FEATURE_COUNT, ENCODER_FEATURE_COUNT + EXPECTATION_COUNT)
-_HAS_READING = slice(_EXPECTATIONS.stop, -3)
-_HAS_PROFILE, _MEAN_COUNT, _RECENT_DIGEST = -3, -2, -1
-_ROW_COUNT = _EXPECTATIONS.stop + 6
 MAX_FAILED_KEY_COUNT = 256
 
 
@@ -44,12 +47,21 @@ def pack_encoder_inputs(
 
     Only a live row needs `recent_digests`.
     """
-    packed = np.empty((len(inputs.features), _ROW_COUNT, len(mean_counts)), np.float32)
+    packed = np.empty((len(inputs.features), PACKED_ROW_COUNT, len(mean_counts)), np.float32)
     packed[:, :ENCODER_FEATURE_COUNT] = inputs.features[:, :ENCODER_FEATURE_COUNT]
-    packed[:, _EXPECTATIONS], packed[:, _HAS_READING] = inputs.expectations, inputs.has_reading
-    packed[:, _HAS_PROFILE], packed[:, _MEAN_COUNT] = inputs.has_profile, mean_counts
-    packed[:, _RECENT_DIGEST] = recent_digests
+    packed[:, EXPECTATION_ROWS], packed[:, HAS_READING_ROWS] = (
+        inputs.expectations,
+        inputs.has_reading,
+    )
+    packed[:, HAS_PROFILE_ROW], packed[:, MEAN_COUNT_ROW] = inputs.has_profile, mean_counts
+    packed[:, RECENT_DIGEST_ROW] = recent_digests
     return packed
+
+
+def _unpack_pooling_inputs(packed: Floats) -> _PoolingInputs:
+    return _PoolingInputs(
+        packed[:, EXPECTATION_ROWS], packed[:, HAS_PROFILE_ROW] > 0, packed[:, HAS_READING_ROWS] > 0
+    )
 
 
 class ChunkGatherer:
@@ -82,19 +94,17 @@ class ChunkGatherer:
 
         Other members count as dead. `history` is their source, or None if nothing is sent.
         """
-        packed = np.zeros((len(origins), _ROW_COUNT, len(self._chunk.membership)), np.float32)
-        packed[:, _MEAN_COUNT] = np.nan
+        packed = np.zeros((len(origins), PACKED_ROW_COUNT, len(self._chunk.membership)), np.float32)
+        packed[:, MEAN_COUNT_ROW] = np.nan
         for index, block_columns, chunk_columns in self._chunk.sources:
             if index in blocks:
                 packed[:, :, chunk_columns] = blocks[index].take(block_columns, axis=2)
-        inputs = _PoolingInputs(
-            packed[:, _EXPECTATIONS], packed[:, _HAS_PROFILE] > 0, packed[:, _HAS_READING] > 0
-        )
-        mean_counts, is_working = packed[0, _MEAN_COUNT], inputs.has_reading.any(axis=1)
+        inputs, is_live = _unpack_pooling_inputs(packed), origins[0] == live_origin
+        mean_counts, is_working = packed[0, MEAN_COUNT_ROW].copy(), inputs.has_reading.any(axis=1)
         is_working &= inputs.has_profile
         find_exposed = partial(self._rules.find_exposed_pools, mean_counts)
         if history:
-            self.sent_readings.compare_readings(history, live_origin, find_exposed)
+            self.sent_readings.compare_readings(history, live_origin, is_live, find_exposed)
         labels = self._ledger.get_labels(self._index, quantity_index, origins)
         free_counts = (is_working & (labels <= 0)).sum(axis=1).tolist()
         for row, origin in enumerate(origins.tolist()):
@@ -118,13 +128,18 @@ class ChunkGatherer:
                     self._index, quantity_index, added, origin, span_s, live_origin
                 )
                 labels = self._ledger.get_labels(self._index, quantity_index, origins)
+        if history and is_live:
+            self.sent_readings.held_pools.restore_blocked_pools(
+                live_origin, quantity_index, labels[0], packed[0]
+            )
+            inputs = _unpack_pooling_inputs(packed)
         live_weights, expectations = self._rules.compute_pooling(inputs, mean_counts, labels)
         features = packed[:, :ENCODER_FEATURE_COUNT].copy()
-        if history and origins[0] == live_origin:
+        if history and is_live:
             features[0], is_withheld = self.sent_readings.select_live_features(
                 (live_origin, quantity_index),
                 labels[0] * live_weights[0].any(axis=1),
-                packed[0, _RECENT_DIGEST].astype(np.int64),
+                packed[0, RECENT_DIGEST_ROW].astype(np.int64),
                 features[0],
                 find_exposed,
             )

@@ -23,7 +23,7 @@ from splitcast.schema.time_grid import DAY_S, HOUR_S
 # was never sent. Shorter ones follow failures sooner, and make the saved record larger and newer.
 LIVE_SPAN_S, PAST_SPAN_S = HOUR_S, DAY_S
 POOL_STATE_NAME = "pools"
-_DIGEST_PREFIX, _VERSION_PREFIX = "pools_digests.", "pools_versions."
+_DIGEST_PREFIX, _VERSION_PREFIX, _HELD_PREFIX = "pools_digests.", "pools_versions.", "pools_held."
 _CHUNK_PHASE_S = 420  # between the live spans of two chunks, so that one step saves few of them
 _TIME_BITS = 40
 _MAX_TIME = (1 << _TIME_BITS) - 1
@@ -162,12 +162,20 @@ class PoolLedger:
             timeline.clear_labels(first_origin, _MAX_TIME)
         self._replace_state()
 
-    def block_pools(self, chunk_index: int, starts: Integers, stops: Integers | int) -> None:
-        """Never again send the pools that each detector has from its start to before its stop."""
+    def block_pools(
+        self, chunk_index: int, starts: Integers, stops: Integers | int, quantity_index: int = -1
+    ) -> None:
+        """Never again send the pools that each detector has from its start to before its stop.
+
+        A `quantity_index` of -1 stands for all quantities.
+        """
         if (starts < stops).any():
             starts, stops = (
                 np.tile(x, self._quantity_count) for x in np.broadcast_arrays(starts, stops)
             )
+            if quantity_index >= 0:
+                is_selected = np.arange(self._quantity_count) == quantity_index
+                stops = stops * is_selected.repeat(len(stops) // self._quantity_count)
             if self._timelines[chunk_index].block_labels(starts, stops):
                 self._replace_state()
 
@@ -179,6 +187,11 @@ class PoolLedger:
     def set_versions(self, chunk_index: int, versions: Integers) -> None:
         """Like `set_digests`, for `list_live_versions`."""
         self._digest_tables[f"{_VERSION_PREFIX}{chunk_index}"] = freeze_array(versions)
+        self._replace_state()
+
+    def set_held_pools(self, chunk_index: int, quantity_index: int, table: Integers) -> None:
+        """Like `set_digests`, for `list_held_pools`."""
+        self._digest_tables[f"{_HELD_PREFIX}{chunk_index}.{quantity_index}"] = freeze_array(table)
         self._replace_state()
 
     def get_labels(self, chunk_index: int, quantity_index: int, origins: Integers) -> Integers:
@@ -242,6 +255,10 @@ def list_digest_tables(state: Mapping[str, Integers]) -> list[Integers]:
 
 def list_live_versions(state: Mapping[str, Integers]) -> list[Integers]:
     return [table for name, table in state.items() if name.startswith(_VERSION_PREFIX)]
+
+
+def list_held_pools(state: Mapping[str, Integers]) -> list[Integers]:
+    return [table for name, table in state.items() if name.startswith(_HELD_PREFIX)]
 
 
 def hash_name(name: str) -> int:

@@ -18,7 +18,7 @@ from splitcast.model.trainable import SharedWeights, build_term_layout, join_ten
 from splitcast.region.blocks import compute_block_id
 from splitcast.schema.arrays import Floats, Integers
 
-STATE_VERSION = 7  # version 6 lacks only the digests of the sent readings
+STATE_VERSION = 8  # 7 lacks only the held pools, and 6 also the digests of the sent readings
 REPLACED_STATE_VERSIONS = (3, 4)  # of networks that share no tensor with this one
 
 
@@ -65,7 +65,7 @@ class SavedQuantity:
 
     def __init__(self, state: Mapping[str, Floats]) -> None:
         version = state["counters"][0]
-        if version not in (5, 6, STATE_VERSION):
+        if version not in (5, 6, 7, STATE_VERSION):
             raise StorageError(f"saved model has version {version:.0f}; expected {STATE_VERSION}")
         self.state = _upgrade_version_5(state) if version == 5 else state
         self.description = msgspec.json.decode(self.state["description"].data, type=Description)

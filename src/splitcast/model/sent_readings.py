@@ -6,6 +6,7 @@ Two values of one pool and time would differ by those members alone. So one chun
   detector and day. A reading is an input of all later times, if only through their profile. So a
   change of a digest blocks the detector's pools from that day to the last sent origin. If it
   has also moved the detector's levels, which scale the inputs of every time, it blocks them all.
+  `HeldPools` repeats their last live value until the next origin.
 - For each later origin, in memory, the digests of each live version. A further version leaves only
   if it differs from each in no member, or in enough to hide each other. Training rows get live
   channels only once their time is sealed, which compares the versions with the readings of then.
@@ -20,6 +21,7 @@ import numpy as np
 
 from splitcast.history.history import History
 from splitcast.history.site_history import SiteHistory
+from splitcast.model.held_pools import HeldPools
 from splitcast.model.pool_ledger import PoolLedger, hash_name
 from splitcast.model.reading_digests import (
     LEVEL_CODE_COUNT,
@@ -54,6 +56,7 @@ class SentReadings:
         self._chunk, self._index, self._ledger = chunk, index, ledger
         self._hashes = np.array([*map(hash_name, chain(*chunk.groups))], np.int64)
         self._key = int(np.bitwise_xor.reduce(self._hashes // np.arange(1, len(self._hashes) + 1)))
+        self.held_pools = HeldPools(self._key, index, ledger)
         self.load_table({})
 
     def load_table(self, columns: Mapping[int, Integers]) -> None:
@@ -90,13 +93,15 @@ class SentReadings:
         """`previous` is the record of a replaced model's chunk with the same groups."""
         self._last_origin, self._versions = previous._last_origin, previous._versions
         self._features, self._inherited_count = previous._features, previous._inherited_count
+        self.held_pools.adopt_rows(previous.held_pools)
 
     def compare_readings(
-        self, history: SiteHistory | History, origin: int, find_exposed: ExposureTest
+        self, history: SiteHistory | History, origin: int, is_live: bool, find_exposed: ExposureTest
     ) -> None:
         """Block the pools that a change has affected, and advance the sealed time.
 
         Call it after reading the inputs of an embedding, and before reading its labels.
+        `origin` is the live one. Without `is_live`, only earlier times are sent.
         """
         grid, latest = history.grid, history.latest_timestamp or 0
         phase_s = self._index * grid.bin_s  # so that a large site seals few chunks in one step
@@ -110,20 +115,23 @@ class SentReadings:
         target = max(target, 0)
         if versions != self._compared_versions or target != self.sealed_time:
             first_day = -(-(latest + 2 * grid.bin_s) // DAY_S) - history.parameters.history_days
-            last_origin = self._last_origin or origin
+            saved_origin = self.held_pools.get_last_origin() or origin
+            last_origin = self._last_origin or max(saved_origin, origin - 1)
             if origin < sealed_time:  # the clock went back
                 last_origin = max(last_origin, sealed_time + RECENT_SPAN_S)
+            has_digests = self._table[1] != _UNKNOWN
             if self._last_origin is None:  # the versions of the unsealed times are lost
-                is_known = self._table[1] != _UNKNOWN
-                starts = np.where(is_known, self._table[1] + 1, _NEVER)
+                starts = np.where(has_digests, self._table[1] + 1, _NEVER)
                 self._ledger.block_pools(self._index, starts, origin)
             starts = self._replace_table(history, max(first_day, 0), target)
+            if (is_changed := has_digests & (starts != _NEVER)).any():
+                self.held_pools.record_changes(is_changed)
             self._ledger.block_pools(self._index, starts, last_origin + 1)
             self._seal_versions(history, target, find_exposed)
             self.sealed_time, self._compared_versions = target, versions
             self._last_origin = last_origin
         assert self._last_origin is not None
-        self._last_origin = max(self._last_origin, origin)
+        self._last_origin = max(self._last_origin, origin if is_live else origin - 1)
 
     def select_live_features(
         self,

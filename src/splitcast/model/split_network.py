@@ -13,7 +13,12 @@ from splitcast.model.edge_layout import SLOT_COUNT
 from splitcast.model.encoder_inputs import ChunkGatherer, ChunkInputs
 from splitcast.model.network import CHANNEL_COUNT, CHANNEL_LIMIT, LIVE_CHANNEL_COUNT
 from splitcast.model.parameters import load_pretrained_weights, select_member
-from splitcast.model.pool_ledger import PoolLedger, list_digest_tables, list_live_versions
+from splitcast.model.pool_ledger import (
+    PoolLedger,
+    list_digest_tables,
+    list_held_pools,
+    list_live_versions,
+)
 from splitcast.model.sent_readings import build_former_table, split_tables
 from splitcast.model.site_layout import SiteLayout
 from splitcast.protocol.messages import EMBEDDING_SIZE
@@ -59,9 +64,11 @@ class SplitNetwork:
     def load_sent_state(self, state: Mapping[str, Integers]) -> None:
         self.ledger.load_state(state)
         columns, versions = split_tables(list_digest_tables(state)), list_live_versions(state)
+        held_tables = list_held_pools(state)
         for gatherer in self._gatherers:
             gatherer.sent_readings.load_table(columns)
             gatherer.sent_readings.load_versions(versions)
+            gatherer.sent_readings.held_pools.load_tables(held_tables)
         sent_ids = (name for chunk in self.layout.chunks for name in chain(*chunk.groups))
         if (table := build_former_table(columns, sent_ids)) is not None:
             self.ledger.set_digests("former", table)

@@ -1,0 +1,8 @@
+"""The rows of an array of `pack_encoder_inputs`, after the encoder's features."""
+
+from splitcast.model.features import ENCODER_FEATURE_COUNT, EXPECTATION_COUNT
+
+EXPECTATION_ROWS = slice(ENCODER_FEATURE_COUNT, ENCODER_FEATURE_COUNT + EXPECTATION_COUNT)
+HAS_READING_ROWS = slice(EXPECTATION_ROWS.stop, -3)
+HAS_PROFILE_ROW, MEAN_COUNT_ROW, RECENT_DIGEST_ROW = -3, -2, -1
+PACKED_ROW_COUNT = EXPECTATION_ROWS.stop + 6
