@@ -19,12 +19,19 @@ from pathlib import Path
 
 from tests.support.cluster import reserve_ports, wait_until
 from verification import upgrade_commands, upgrade_replicas
-from verification.upgrade_client import Checks, Installation, SiteClient, list_fields
+from verification.upgrade_client import (
+    HISTORY_DAYS,
+    Checks,
+    Installation,
+    SiteClient,
+    compute_resumption_time,
+    list_fields,
+)
 
 NEW_CHECKOUT = Path(__file__).parents[1]
 SITE_IDS = ("city", "ring", "toll")
 DETECTOR_COUNT = 8
-HISTORY_MINUTES = 3 * 1440
+HISTORY_MINUTES = HISTORY_DAYS * 1440
 MIXED_DURATION_S = 8
 FIRST_VERSION = "0.3.0"  # it has no replicas, and no cause version_mismatch
 
@@ -68,12 +75,16 @@ def wait_until_joint(clients: list[SiteClient]) -> None:
 def check_mixed_edges(
     checks: Checks,
     clients: list[SiteClient],
-    upgraded: set[str],
+    upgraded: dict[str, float],
     old: Installation,
     new: Installation,
 ) -> None:
-    """Each site must train with exactly the neighbors of its wire version, and name the others."""
+    """Each site must train with exactly the neighbors of its wire version, and name the others.
+
+    `upgraded` has the time until which each site may send empty embeddings.
+    """
     time.sleep(MIXED_DURATION_S / 2)
+    withheld_edges = []
     earlier = [client.get_json("/v1/status") for client in clients]
     time.sleep(MIXED_DURATION_S / 2)
     for client, before in zip(clients, earlier, strict=True):
@@ -83,11 +94,13 @@ def check_mixed_edges(
         checks.expect(status["update_count"] > before["update_count"], f"{label} trains")
         for name, neighbor in status["neighbors"].items():
             is_mixed = is_new != (name in upgraded) and old.wire_version != new.wire_version
-            checks.expect(
-                (name in forecast["missing_neighbors"]) == is_mixed,
-                f"{label} {'omits' if is_mixed else 'uses'} {name}",
-                neighbor,
-            )
+            is_missing = name in forecast["missing_neighbors"]
+            is_withheld = neighbor["state"] == "fresh" and time.time() < upgraded.get(name, 0)
+            if is_missing and is_withheld and not is_mixed:
+                withheld_edges.append((client, name, label))
+            else:
+                description = f"{label} {'omits' if is_mixed else 'uses'} {name}"
+                checks.expect(is_missing == is_mixed, description, neighbor)
             if is_mixed:
                 has_cause = is_new or old.version != FIRST_VERSION
                 cause = "version_mismatch" if has_cause else "manifest_mismatch"
@@ -99,6 +112,10 @@ def check_mixed_edges(
                     f"{label} applies the gradients of {name}",
                     (counts, neighbor),
                 )
+    for client, name, label in withheld_edges:
+        time.sleep(max(upgraded[name] - time.time(), 0))
+        missing = client.get_json("/v1/forecast")["missing_neighbors"]
+        checks.expect(name not in missing, f"{label} uses {name}", missing)
 
 
 def upgrade_sites(checks, clients, old, new, restart_site) -> None:
@@ -110,13 +127,13 @@ def upgrade_sites(checks, clients, old, new, restart_site) -> None:
             stack.enter_context(client.run_traffic())
         time.sleep(3)
         old_fields = {client.site_id: list_fields(client) for client in clients}
-        upgraded: set[str] = set()
+        upgraded: dict[str, float] = {}
         for client in clients:
             client.backed_up = exports[client.site_id] | client.acknowledged
             old.run_command(f"site backup {client.directory} {client.site_id}-old.zip")
             restart_site(client)
             wait_until(client.get_mode, description=f"{client.site_id} does not serve")
-            upgraded.add(client.site_id)
+            upgraded[client.site_id] = compute_resumption_time()
             check_mixed_edges(checks, clients, upgraded, old, new)
     for client in clients:
         name = client.site_id
@@ -163,7 +180,8 @@ def check_operators(checks: Checks, old: Installation, new: Installation) -> Non
             checks.expect(not lost_keys, f"an old backup restores into {target}", lost_keys[:3])
             with client.run_traffic():
                 start_site(new, client.site_id, client.directory)
-                wait_until_joint(clients)
+                for other in clients:
+                    other.wait_until_resumed()
             checks.expect(not client.errors, f"{target}: no step goes backward", client.errors[:3])
         upgrade_commands.check_site_commands(checks, new, clients, wait_until_joint)
 

@@ -17,9 +17,14 @@ from functools import cached_property
 from pathlib import Path
 from urllib.parse import urlsplit
 
+from tests.support.cluster import wait_until
+
 Readings = dict[tuple[str, str], float]  # by timestamp and detector_id
 REQUEST_PERIOD_S = 0.05
-HISTORY_START = int(time.time()) // 60 * 60 - 4 * 86_400
+INTERVAL_S = 60
+HISTORY_DAYS = 8  # an embedding needs an earlier day of today's type, on a weekend too
+HISTORY_START = int(time.time()) // 60 * 60 - (HISTORY_DAYS + 1) * 86_400
+RESUMPTION_TIMEOUT_S = 4  # after the start of the next interval
 
 
 @dataclass
@@ -119,6 +124,20 @@ class SiteClient:
     def get_mode(self) -> str | None:
         return self.get_json("/v1/forecast").get("mode")
 
+    def wait_until_resumed(self) -> None:
+        """Wait for `joint` after an upgrade or a restore, which may withhold the current interval.
+
+        Every edge must be fresh within the usual timeout, and used once that interval has ended.
+        """
+
+        def is_connected() -> bool:
+            neighbors = self.get_json("/v1/status").get("neighbors", {}).values()
+            return bool(neighbors) and all(item["state"] == "fresh" for item in neighbors)
+
+        wait_until(is_connected, description=f"{self.url} has a stale edge")
+        timeout_s = compute_resumption_time() - time.time()
+        wait_until(lambda: self.get_mode() == "joint", timeout_s, f"{self.url} is not joint")
+
     def describe_traffic(self) -> str:
         return (
             f"{self.response_count} valid forecasts with ascending steps, "
@@ -178,6 +197,11 @@ class SiteClient:
         assert (reply["accepted"], reply["rejected"], reply["rejected_count"]) == (1, [], 0), body
         self.acknowledged[timestamp, detector_id] = flow
         return True
+
+
+def compute_resumption_time() -> float:
+    """Return the Unix time by which a site that has just begun to serve must send embeddings."""
+    return (time.time() // INTERVAL_S + 1) * INTERVAL_S + RESUMPTION_TIMEOUT_S
 
 
 def list_fields(client: SiteClient) -> set[str]:

@@ -132,7 +132,8 @@ def check_replicas(checks: Checks, old: Installation, new: Installation) -> None
             restart_sites(new, replicas[:2])
             wait_until(lambda: all(each.get_mode() for each in replicas), description="no answer")
             restart_sites(new, [neighbor])
-            wait_until_joint([*replicas, neighbor])
+            for client in (*replicas, neighbor):
+                client.wait_until_resumed()
         for client in replicas:
             expected |= client.acknowledged
         for client in replicas:
