@@ -21,6 +21,14 @@ Two parts of the first version were replaced. It blocked all sent times when the
 A tester then found that it took pools without digests for unchanged ([QH2](bugs/bug-qh2-pools-without-digests.md)). They are now blocked, so an upgrade from 0.7.0 withholds the past that it has sent.
 The same tester showed that a large correction also changes the times before it, through the detector's levels ([QH6](bugs/bug-qh6-correction-changes-earlier-times.md)). The backtests below predate that fix.
 
+## The oldest day
+A digest of a whole day cannot be compared once a part of it has expired. The digests now cover the `history_days` before the sealed time, so the oldest one is of a part of its day, and is renewed with each seal.
+That part begins 1 to 2 hours before the window, which also covers the model's oldest hour means. Its expired means are averaged again from the screened readings, which a block keeps a day longer.
+Expiring whole days instead would change the forecasts and enlarge the rings. Digests of whole days from those readings would leave 70 minutes of each day without one.
+
+In an hourly replay of 4 days at 48 detectors of each of PEMS04, LUZERN, METR-LA and AMSTERDAM, with a window of 7 days, no digest changed falsely, in the running history or in a rebuilt one.
+All of a block's digests took 0.7 to 1.8 ms there without the cache, on a busy machine. The new one is computed once an hour for each chunk, and at the start.
+
 ## The live value of a blocked pool
 At first, a block emptied the live slot too, so constant corrections kept a site's embeddings empty ([MB19](bugs/bug-mb19-corrections-withhold-live-embeddings.md)). `model/held_pools.py` now keeps the
 last live labels and inputs of each detector, and gives them to a blocked pool until the origin moves. The rules for pools still apply to them, so new settings take effect at once.

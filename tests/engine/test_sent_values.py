@@ -127,13 +127,14 @@ def test_change_of_one_detector_gives_no_time_a_second_value(kind, is_restarted)
     assert site.encode_live().all()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="MB4: the partly expired day has no digest"
-)
-def test_correction_in_the_oldest_day_gives_no_time_a_second_value():
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_correction_in_the_oldest_day_gives_no_time_a_second_value(is_restarted):
     site = Site(history_days=3)
     before = site.encode_past()
+    site.run_steps()
     change_first_detector(site, "correction", slice(150, 250))
+    if is_restarted:
+        site.start_engine(SavedState(Provenance.SAVED, site.engine.checkpoint))
     after = site.encode_past()
     first, second = (np.array([item[time] for time in before]) for item in (before, after))
     assert np.abs(second - first)[second.any(axis=2)].max() < 0.03

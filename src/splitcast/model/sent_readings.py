@@ -29,6 +29,7 @@ from splitcast.model.reading_digests import (
     compute_day_digests,
     compute_level_codes,
     compute_recent_digests,
+    list_digest_days,
 )
 from splitcast.model.site_layout import ChunkLayout
 from splitcast.schema.arrays import Booleans, Floats, Integers
@@ -114,7 +115,6 @@ class SentReadings:
             target = max(target, sealed_time)
         target = max(target, 0)
         if versions != self._compared_versions or target != self.sealed_time:
-            first_day = -(-(latest + 2 * grid.bin_s) // DAY_S) - history.parameters.history_days
             saved_origin = self.held_pools.get_last_origin() or origin
             last_origin = self._last_origin or max(saved_origin, origin - 1)
             if origin < sealed_time:  # the clock went back
@@ -123,7 +123,7 @@ class SentReadings:
             if self._last_origin is None:  # the versions of the unsealed times are lost
                 starts = np.where(has_digests, self._table[1] + 1, _NEVER)
                 self._ledger.block_pools(self._index, starts, origin)
-            starts = self._replace_table(history, max(first_day, 0), target)
+            starts = self._replace_table(history, target)
             if (is_changed := has_digests & (starts != _NEVER)).any():
                 self.held_pools.record_changes(is_changed)
             self._ledger.block_pools(self._index, starts, last_origin + 1)
@@ -168,9 +168,7 @@ class SentReadings:
             table = np.concatenate([[self._key, self._newest_origin], *self._newest_digests])
             self._ledger.set_versions(self._index, table)
 
-    def _replace_table(
-        self, history: SiteHistory | History, first_day: int, sealed_time: int
-    ) -> Integers:
+    def _replace_table(self, history: SiteHistory | History, sealed_time: int) -> Integers:
         """Return, by column, the start of the first day whose digest differs from the saved one."""
         saved, row_count = self._table, history.parameters.history_days + 1
         # The pools that the ledger has of a detector without digests are of unknown readings.
@@ -178,7 +176,7 @@ class SentReadings:
         digests_by_time: dict[int, Integers] = {}
 
         def read_digests(end_time: int) -> tuple[Integers, Integers]:
-            days = range(max(first_day, end_time // DAY_S - row_count + 1), end_time // DAY_S + 1)
+            days = list_digest_days(history, end_time)
             if end_time not in digests_by_time:
                 digests_by_time[end_time] = self._gather_columns(
                     history, len(days), lambda block: compute_day_digests(block, days, end_time)
@@ -189,7 +187,10 @@ class SentReadings:
             days, digests = read_digests(saved_time)
             expected = saved[_RING_START + days % (len(saved) - _RING_START)]
             is_changed = (digests != expected) & (expected != _UNKNOWN)
-            is_changed &= (days > saved_time // DAY_S - (len(saved) - _RING_START))[:, None]
+            if (saved_count := len(saved) - _RING_START) != row_count:  # their first days differ
+                is_changed &= (days > saved_time // DAY_S + 1 - min(saved_count, row_count))[
+                    :, None
+                ]
             times = np.where(is_changed, days[:, None] * DAY_S, _NEVER).min(axis=0, initial=_NEVER)
             starts = np.where(saved[1] == saved_time, times, starts)
         days, digests = read_digests(sealed_time)
