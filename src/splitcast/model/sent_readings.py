@@ -79,7 +79,7 @@ class SentReadings:
         self._newest_origin = 0
         self._newest_digests: list[Integers] = []  # of its versions; _UNKNOWN where none was sent
         self._inherited_count = 0  # of the first of those, which an earlier process has sent
-        self._compared_versions: list[object] = []  # of the source blocks
+        self._compared_versions: dict[int, int] = {}  # by the id of each source block
 
     def load_versions(self, tables: Sequence[Integers]) -> None:
         """Each of `tables` has a chunk's key, its newest origin and that origin's digests."""
@@ -109,7 +109,7 @@ class SentReadings:
         present = min(origin, latest + grid.interval_s)
         target = present - SEALED_AGE_S - (present - SEALED_AGE_S - phase_s) % HOUR_S
         blocks = [history.blocks[item.block_index] for item in self._chunk.sources]
-        versions: list[object] = [(id(block), block.version) for block in blocks]
+        versions = {id(block): block.version for block in blocks}
         sealed_time = int(self._table[1].max())
         if latest + grid.interval_s >= sealed_time:  # it goes back only with a deletion
             target = max(target, sealed_time)
@@ -123,10 +123,11 @@ class SentReadings:
             if self._last_origin is None:  # the versions of the unsealed times are lost
                 starts = np.where(has_digests, self._table[1] + 1, _NEVER)
                 self._ledger.block_pools(self._index, starts, origin)
-            starts = self._replace_table(history, target)
-            if (is_changed := has_digests & (starts != _NEVER)).any():
-                self.held_pools.record_changes(is_changed)
-            self._ledger.block_pools(self._index, starts, last_origin + 1)
+            if target != self.sealed_time or any(map(self._may_have_changed, blocks)):
+                starts = self._replace_table(history, target)
+                if (is_changed := has_digests & (starts != _NEVER)).any():
+                    self.held_pools.record_changes(is_changed)
+                self._ledger.block_pools(self._index, starts, last_origin + 1)
             self._seal_versions(history, target, find_exposed)
             self.sealed_time, self._compared_versions = target, versions
             self._last_origin = last_origin
@@ -161,6 +162,10 @@ class SentReadings:
         previous = self._features.get(key[1], features)
         self._features[key[1]] = np.where(is_new, features, previous)
         return np.where(is_held, previous, features), is_withheld & ~is_held
+
+    def _may_have_changed(self, block: History) -> bool:
+        version = self._compared_versions.get(id(block))
+        return version is None or block.has_changed_before(self.sealed_time, version)
 
     def _save_version(self, digests: Integers) -> None:
         if not any(np.array_equal(digests, item) for item in self._newest_digests):
