@@ -8,6 +8,7 @@ import pytest
 from splitcast.compiler.executor import CompiledFunction
 from splitcast.compiler.gather import gather_rows
 from splitcast.compiler.loops import list_supported_targets
+from splitcast.compiler.row_loops import run_loop
 
 pytestmark = pytest.mark.parametrize(
     "target", list_supported_targets(), ids=lambda target: target.features
@@ -52,6 +53,24 @@ def test_approximated_functions_are_within_four_roundings(target, function):
     actual = run_compiled(function, target, values)
     np.testing.assert_allclose(actual, expected, rtol=4 * 2**-23, atol=2**-148)
     assert function is not np.tanh or np.nanmax(np.abs(actual)) == 1
+
+
+@np.errstate(all="ignore")
+def test_rounding_to_float16_has_the_bits_of_numpy(target):
+    """The values are at and beside each float16, and each tie between two."""
+    bits = (np.arange(1 << 20, dtype=np.uint32) << 12) + np.array([[-1], [0], [1]])
+    values = bits.astype(np.uint32).view(np.float32)[:, 1:]
+    values[np.isnan(values)] = np.nan  # some processors change the payload of a signaling one
+    run_loop("copy", halves := np.empty(values.shape, np.float16), values, target=target)
+    assert halves.tobytes() == values.astype(np.float16).tobytes()
+
+
+@pytest.mark.parametrize("width", [3, 37])
+def test_a_row_may_depend_on_the_previous_output_row(target, width):
+    totals, terms = np.ones((51, width), np.int32), np.ones((50, width), np.bool_)
+    is_start = np.tile(np.arange(50)[:, None] % 7 == 6, width)
+    run_loop("add_to_run", totals[1:], is_start, terms, totals[:-1], target=target)
+    np.testing.assert_array_equal(totals, np.tile(np.arange(51)[:, None] % 7 + 1, width))
 
 
 def run_random_program(seed, *inputs):

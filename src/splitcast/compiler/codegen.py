@@ -96,6 +96,10 @@ class LoopBuilder(ir.IRBuilder):  # type: ignore[misc]
                 return self._convert(first, dtypes[1], dtypes[0])
             case "where":
                 return self.select(self.icmp_signed("!=", first, first.type(None)), *values[1:])
+            case "add_to_run":
+                is_start = self.icmp_signed("!=", first, first.type(None))
+                total = self.select(is_start, last.type(None), last)
+                return self.add(total, self._convert(values[1], dtypes[2], dtypes[0]))
             case "negative":
                 return self.fneg(first)
             case "equal":
@@ -152,9 +156,28 @@ class LoopBuilder(ir.IRBuilder):  # type: ignore[misc]
             return value
         if target == "f4":
             return self.sitofp(value, kind)
+        if target == "f2":
+            return self.trunc(self._round_to_halves(value), kind)
         if source == "f4":
             value = self.fptosi(value, get_vector_type("i4", kind.count))
         return self.trunc(value, kind) if target[1] < source[1] else self.zext(value, kind)
+
+    def _round_to_halves(self, value: Value) -> Value:
+        """Return the bits of the nearest float16, or of the even one in a tie, as 32 bits."""
+        bits = self.bitcast(value, get_vector_type("i4", value.type.count))
+        fill = partial(fill_vector, bits)
+        magnitude = self.and_(bits, fill(0x7FFFFFFF))
+        high_bits = self.lshr(magnitude, fill(13))
+        rounded = self.add(self.add(magnitude, fill(0xFFF)), self.and_(high_bits, fill(1)))
+        normal = self.sub(self.lshr(rounded, fill(13)), fill(112 << 10))
+        # The last bit of a sum with 0.5 has the weight of that of a subnormal float16.
+        total = self.fadd(self.bitcast(magnitude, value.type), fill_vector(value, 0.5))
+        result = self.sub(self.bitcast(total, bits.type), fill(126 << 23))
+        payload = self.compute("maximum", ["i4"], [self.and_(high_bits, fill(0x3FF)), fill(1)])
+        cases = normal, fill(0x7C00), self.or_(payload, fill(0x7C00))  # then infinity, and NaN
+        for lowest, case in zip((113 << 23, 143 << 23, 0x7F800001), cases, strict=True):
+            result = self.select(self.icmp_signed(">=", magnitude, fill(lowest)), case, result)
+        return self.or_(result, self.shl(self.lshr(bits, fill(31)), fill(15)))
 
     def _clip(self, value: Value, lowest: float, highest: float) -> Value:
         for operator, limit in ("<", lowest), (">", highest):

@@ -5,19 +5,23 @@ from typing import NamedTuple
 
 from numpy._core._multiarray_umath import __cpu_features__  # type: ignore[import-not-found]
 
-# Each operation has NumPy's name. The types are those of its output, and then of its inputs.
+# Each operation has NumPy's name, except for add_to_run(a, b, c), which is b + where(a, 0, c). The
+# types are those of its output, and then of its inputs.
 _OPERATIONS = {
     "f4 f4": "copy negative absolute sqrt rint exp tanh log",
     "f4 f4 f4": "add subtract multiply divide maximum minimum fmax fmin copysign",
     "b1 f4 f4": "less less_equal greater greater_equal equal not_equal",
     "f4 b1 f4 f4": "where",
+    "b1 b1 b1 b1": "where",
     "b1 b1": "copy invert",
     "b1 b1 b1": "bitwise_and bitwise_or",
     "i1 i1 i1": "multiply",
     "i4 i4 i4": "maximum",
+    "i8 i8 i8": "add maximum",
+    **dict.fromkeys(["i4 b1 b1 i4", "i4 b1 i4 i4"], "add_to_run"),
     "u4 u4 u4": "add left_shift right_shift",
     **dict.fromkeys(["i1 i1", "u2 u2", "i4 i4", "u4 u4"], "copy"),
-    **dict.fromkeys(["f4 b1", "f4 i1", "i1 f4", "u2 u4", "u4 u2"], "copy"),
+    **dict.fromkeys(["f4 b1", "f4 i1", "i1 f4", "u2 u4", "u4 u2", "f2 f4"], "copy"),
     **dict.fromkeys(["f4 f4 i8", "i1 i1 i8"], "take"),
 }
 

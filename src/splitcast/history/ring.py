@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from splitcast.compiler.gather import gather_rows
+from splitcast.compiler.row_loops import convert_values
 from splitcast.schema.arrays import Floats, Integers, mask_values
 
 NO_ROW = np.iinfo(np.int64).max  # later than every row
@@ -61,6 +62,8 @@ class Ring:
         self, rows: Integers | range, column: int | Integers | None = None
     ) -> NDArray[Any]:
         """Return a new array [*rows.shape, width], or [*rows.shape, 1] for a column per row."""
+        if self._denominator and column is None:
+            return self.read_floats(rows)
         with self._lock:
             indices, denominator = self._find_indices(rows), self._denominator
             if column is not None:
@@ -71,10 +74,11 @@ class Ring:
                 stored = self._values.take(indices, axis=0)
         return _decode_values(stored, denominator) if denominator else stored
 
-    def read_floats(self, rows: Integers) -> Floats:
+    def read_floats(self, rows: Integers | range) -> Floats:
         """Like `read_rows`, but as float32 whatever the ring's dtype."""
         with self._lock:
-            indices = self._find_row_indices(rows)
+            if isinstance(indices := self._find_indices(rows), slice):
+                indices = np.arange(indices.start, indices.stop)
             if self._values.itemsize == 2:
                 return gather_rows(self._values, indices, self._denominator)
             return self._values.take(indices, axis=0).astype(np.float32, copy=False)
@@ -95,7 +99,7 @@ class Ring:
 
     def write_rows(self, rows: Integers | range, values: NDArray[Any]) -> None:
         """Store values [len(rows), width]. Rows outside the window are ignored."""
-        stored = self._encode_values(values.astype(self.dtype, copy=False))
+        stored = self._encode_values(convert_values(values, self.dtype))
         with self._lock:
             indices = self._find_indices(rows)
             is_long = len(rows) >= MIN_COMPARED_ROW_COUNT
@@ -107,10 +111,11 @@ class Ring:
         """Return values as they are stored. One that has no code converts the ring to float32."""
         if not self._denominator:
             return values
-        scaled: Floats = np.rint(np.fmin(values * self._denominator, MISSING_CODE))
-        codes = scaled.astype(np.uint16)
+        scaled = values * self._denominator
+        np.fmin(scaled, np.full_like(scaled, MISSING_CODE), out=scaled)  # a scalar is slower
+        codes: NDArray[np.uint16] = np.rint(scaled, out=scaled).astype(np.uint16)
         # Only a NaN differs from its decoded value.
-        differences = _decode_values(codes, self._denominator) != values
+        differences = gather_rows(codes, np.arange(len(codes)), self._denominator) != values
         if np.count_nonzero(differences) == np.count_nonzero(values != values):
             return codes
         decoded = _decode_values(self._values, self._denominator)

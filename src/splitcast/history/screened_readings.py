@@ -5,6 +5,7 @@ from collections.abc import Callable, Mapping
 
 import numpy as np
 
+from splitcast.compiler.row_loops import convert_values, select_values
 from splitcast.history.periods import Period, find_newest_starts, find_period_starts, mark_periods
 from splitcast.history.ring import MISSING_CODE, NO_ROW, Ring
 from splitcast.history.screening.causes import CAUSE_NAMES, FIRST_SUSPECT, Cause, Causes
@@ -86,10 +87,10 @@ class ScreenedReadings:
             if quantity not in self._readings:
                 continue
             ring = self._readings[quantity]
-            update = self.convert_values(update, quantity)
+            update = self._remove_invalid_values(update, quantity)
             if first_row <= ring.latest_row or not is_present.all():
-                previous = ring.read_rows(span) if first_row <= ring.latest_row else np.nan
-                update = np.where(is_present, update, previous)
+                previous = ring.read_floats(span) if first_row <= ring.latest_row else np.nan
+                update = select_values(is_present, update, previous)
             ring.advance_to(last_row)
             ring.write_rows(span, update)
         for ring in self._readings.values():
@@ -105,9 +106,13 @@ class ScreenedReadings:
 
     def convert_values(self, values: Floats, quantity: Quantity) -> Floats:
         """Return values as the ring of quantity, which must exist, stores them."""
-        if quantity != self.target:
-            values = np.where(_find_invalid_covariates(values, quantity), np.nan, values)
-        return values.astype(self._readings[quantity].dtype, copy=False)
+        values = self._remove_invalid_values(values, quantity)
+        return convert_values(values, self._readings[quantity].dtype)
+
+    def _remove_invalid_values(self, values: Floats, quantity: Quantity) -> Floats:
+        if quantity == self.target:
+            return values
+        return select_values(~_find_invalid_covariates(values, quantity), values)
 
     def compare_rows(
         self, rows: Integers, values: Mapping[Quantity, Floats], span: range
@@ -239,7 +244,8 @@ class ScreenedReadings:
         if is_run.any():
             onsets, columns = onsets[is_run, None] + 1, columns[is_run, None]
             earlier = onsets - np.arange(self._run_rows + 1)
-            values = readings.read_rows(rows, column)[earlier.clip(0), columns]
+            sources = columns if column is None else column
+            values = readings.read_rows(rows.start + earlier.clip(0), sources)[..., 0]
             is_same = values == values[:, :1]
             is_same &= np.logical_and.accumulate(is_same | np.isnan(values), axis=1)
             is_recent = np.arange(self._run_rows + 1) <= ONSET_BIN_COUNT * self.grid.rows_per_bin
@@ -263,7 +269,7 @@ class ScreenedReadings:
         if self._shift_rows[0] < span.stop:
             first_rows = np.maximum(self._closure_rows, self._shift_rows[0])
             is_hidden &= (causes != Cause.SHIFTED) | (rows[:, None] < first_rows)
-        values = np.stack([self._readings[x].read_rows(span) for x in quantities], 1, dtype="f4")
+        values = np.stack([self._readings[x].read_floats(span) for x in quantities], 1)
         np.copyto(values, np.nan, where=is_hidden[:, None])
         if "speed" not in quantities:
             return values

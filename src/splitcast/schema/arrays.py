@@ -10,7 +10,6 @@ Floats = NDArray[Any]  # float32; the NumPy stubs widen the dtype in most arithm
 Integers = NDArray[np.int64]
 Booleans = NDArray[np.bool_]
 
-SEGMENT_ROW_COUNT = 16  # of `accumulate_rows`
 _NAN_BITS = np.float32(np.nan).view(np.int32)
 
 
@@ -57,48 +56,19 @@ def compute_quantiles(values: Floats, fractions: tuple[float, ...]) -> list[Floa
     """Return the nearest-rank quantiles along axis 0, ignoring NaN. NaN if there is no value."""
     ordered = values.reshape(len(values), -1).T.copy()
     ordered.sort()  # NaN sorts last
-    counts = np.add.reduce((values == values).astype(np.int32), 0, np.int32)
+    is_present = (values == values).view(np.uint8)
+    counts = np.add.reduce(is_present, 0, np.min_scalar_type(len(values))).astype(np.int32)
     last_ranks = np.maximum(counts.ravel() - 1, 0)
     indices = (np.array(fractions)[:, None] * last_ranks + 0.5).astype(np.int64)
     indices += np.arange(0, ordered.size, len(values))
     return list(ordered.take(indices).reshape(len(fractions), *values.shape[1:]))
 
 
-def fill_forward(values: NDArray[Any], is_set: Booleans, initial: NDArray[Any]) -> NDArray[Any]:
-    """Return [1 + row, D]: initial [D], then for each row the last of values where is_set."""
-    filled = np.concatenate([initial[None], values])
-    if np.count_nonzero(is_set) < is_set.size:
-        sources = np.arange(len(initial), filled.size, dtype=np.int32).reshape(values.shape)
-        sources *= is_set
-        np.maximum(sources[0], np.arange(len(initial), dtype=np.int32), out=sources[0])
-        filled[1:] = filled.take(accumulate_rows(np.maximum, sources))
-    return filled
-
-
-def accumulate_rows(function: np.ufunc, values: NDArray[Any]) -> NDArray[Any]:
-    """Return `function.accumulate(values)` of integers [row, D], which it overwrites.
-
-    NumPy accumulates one element at a time. Many rows are faster in segments that advance together.
-    """
-    if len(values) < SEGMENT_ROW_COUNT**2:
-        return function.accumulate(values, 0, values.dtype, values)
-    for offset in range(1, SEGMENT_ROW_COUNT):
-        rows = values[offset::SEGMENT_ROW_COUNT]
-        function(values[offset - 1 :: SEGMENT_ROW_COUNT][: len(rows)], rows, out=rows)
-    totals = function.accumulate(
-        values[SEGMENT_ROW_COUNT - 1 :: SEGMENT_ROW_COUNT], 0, values.dtype
-    )
-    rows = values[SEGMENT_ROW_COUNT:]
-    function(totals.repeat(SEGMENT_ROW_COUNT, axis=0)[: len(rows)], rows, out=rows)
-    return values
-
-
-def sum_runs(terms: NDArray[Any], is_start: Booleans, initial: NDArray[Any]) -> NDArray[Any]:
-    """Return the running sums of integer terms >= 0 [row, D], which restart where is_start."""
-    totals = accumulate_rows(np.add, terms.copy())
-    totals += initial
-    totals -= accumulate_rows(np.maximum, (totals - terms) * is_start)
-    return totals
+def count_columns(is_counted: Booleans) -> Integers:
+    """Return [row]: `is_counted.sum(axis=1)`, which would convert each value to 8 bytes."""
+    flags = is_counted.view(np.uint8)
+    counts: Integers = np.add.reduce(flags, 1, np.min_scalar_type(flags.shape[1])).astype(np.int64)
+    return counts
 
 
 def average_present(values: Floats) -> Floats:

@@ -13,6 +13,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from splitcast.compiler.row_loops import (
+    sum_runs,
+)
 from splitcast.history.ring import Ring
 from splitcast.history.screening.causes import Cause, Causes
 from splitcast.history.screening.reference import HOURS, combine_adjacent_hours
@@ -21,7 +24,6 @@ from splitcast.schema.arrays import (
     Floats,
     Integers,
     select_columns,
-    sum_runs,
     zero_missing,
 )
 from splitcast.schema.quantities import Quantity
@@ -125,7 +127,7 @@ class EnvelopeChecker:
         if not len(stops):
             return envelope
         span = range(stops[0] - self._hour_rows, stops[-1])
-        values = readings.read_rows(span).astype(np.float32, copy=False)
+        values = readings.read_floats(span)
         means, row_counts, is_masked = self._average_hours(values, causes.read_rows(span))
         end_times = stops * self._grid.interval_s
         lower, upper = self._get_limits(envelope)
@@ -140,7 +142,7 @@ class EnvelopeChecker:
         is_outside |= is_low & (low_counts >= HOURS * self._check_count)
         if self._quantity == "speed" and is_high.any():
             earlier = range(span.start - self._hour_rows, span.stop - self._hour_rows)
-            earlier_values = readings.read_rows(earlier).astype(np.float32, copy=False)
+            earlier_values = readings.read_floats(earlier)
             earlier_means, _, _ = self._average_hours(earlier_values, causes.read_rows(earlier))
             has_risen = _find_shared_rises(means, earlier_means, is_high)
             is_outside |= has_risen & ~is_masked & (upper > 0)
@@ -217,4 +219,4 @@ def _find_shared_rises(speeds: Floats, earlier_speeds: Floats, is_high: Booleans
 
 def _count_runs(is_counted: Booleans, is_known: Booleans, initial: Integers) -> Integers:
     """Return [check, D]: the lengths of the runs of is_counted. A gap does not end a run."""
-    return sum_runs(is_counted.astype(np.int64), is_known & ~is_counted, initial)
+    return sum_runs(is_counted, is_known & ~is_counted, initial)

@@ -9,14 +9,18 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from splitcast.compiler.row_loops import (
+    fill_forward,
+    select_values,
+    sum_runs,
+)
 from splitcast.history.screening.causes import Cause, Causes
 from splitcast.schema.arrays import (
     Booleans,
     Floats,
     Integers,
-    fill_forward,
+    count_columns,
     select_columns,
-    sum_runs,
 )
 from splitcast.schema.time_grid import HOUR_S
 
@@ -92,18 +96,19 @@ def find_initial_faults(
     most detectors have not varied. previous holds the last reading before each row.
     """
     is_change = np.abs(values - previous) > 0
-    lengths = sum_runs((values >= 0).astype(np.int64), is_change, faults.run_lengths)
+    lengths = sum_runs(values >= 0, is_change, faults.run_lengths)
     counts = faults.change_counts[None]
     if counts.min() < MIN_CHANGE_COUNT:
-        counts = np.minimum(counts + is_change.cumsum(axis=0), MIN_CHANGE_COUNT)
+        counts = sum_runs(is_change, np.False_, faults.change_counts)
     is_fault = lengths > max_length
     if is_fault.any():
         has_varied = counts >= MIN_CHANGE_COUNT
-        is_measured = has_varied.sum(axis=1) > (is_fault & ~has_varied).sum(axis=1)
-        is_large = np.where(values >= 0, values, previous) >= MIN_STUCK_COUNT
+        is_measured = count_columns(has_varied) > count_columns(is_fault & ~has_varied)
+        is_large = select_values(values >= 0, values, previous) >= MIN_STUCK_COUNT
         is_fault &= is_measured[:, None] & (~has_varied | (is_unknown & is_large))
     return is_fault, faults._replace(
-        change_counts=counts[-1].copy(), run_lengths=lengths[-1].copy()
+        change_counts=np.minimum(counts[-1], MIN_CHANGE_COUNT, dtype=np.int64),
+        run_lengths=lengths[-1].astype(np.int64),
     )
 
 
@@ -121,16 +126,17 @@ def find_hourly_rates(
     is_other = np.abs(quotients - np.rint(quotients)) > 1e-3
     has_remainder = faults.has_remainder[None]
     if not has_remainder.all():
-        has_remainder = np.logical_or.accumulate(is_other) | has_remainder
+        has_remainder = fill_forward(is_other, is_other, faults.has_remainder)[1:]
     is_whole = flows == np.rint(flows)
-    is_end = (is_other & ~np.where(is_whole, is_high, flows > typical)) | is_reset
+    is_end = (is_other & ~((is_whole & is_high) | (~is_whole & (flows > typical)))) | is_reset
     is_counted = is_high & has_remainder & ~(is_other | is_reset)
     is_start = is_end | (is_other & is_whole)
-    counts = sum_runs(is_counted.astype(np.int64), is_start, faults.multiple_counts)
-    is_rate = extend_faults(counts >= MIN_UNIT_NATS / math.log(factor), ~is_end, faults.is_rate)
+    counts = sum_runs(is_counted, is_start, faults.multiple_counts)
+    min_count = math.ceil(MIN_UNIT_NATS / math.log(factor))
+    is_rate = extend_faults(counts >= min_count, ~is_end, faults.is_rate)
     return is_rate[1:], faults._replace(
         has_remainder=has_remainder[-1].copy(),
-        multiple_counts=counts[-1].copy(),
+        multiple_counts=counts[-1].astype(np.int64),
         is_rate=is_rate[-1].copy(),
     )
 
@@ -143,14 +149,16 @@ def mark_run_starts(values: Floats, causes: Causes, cause: np.uint8, max_length:
     is_proven = causes == cause
     if not len(columns := np.flatnonzero(is_proven.any(axis=0))):
         return causes
+    values, own, is_proven = (item.take(columns, axis=1) for item in (values, causes, is_proven))
+    no_values = np.full(len(columns), np.nan)
     if max_length:
-        is_present, initial = values >= 0, np.full(values.shape[1], np.nan, values.dtype)
-        is_start = is_present & (values != fill_forward(values, is_present, initial)[:-1])
-        lengths = sum_runs(is_present.astype(np.int64), is_start, np.zeros(1, np.int64))
-        is_proven &= (lengths > max_length) | (is_start.cumsum(axis=0) == is_start.sum(axis=0))
-    values, own, is_proven = (item[::-1, columns] for item in (values, causes, is_proven))
+        is_present = values >= 0
+        is_start = is_present & (values != fill_forward(values, is_present, no_values)[:-1])
+        run_counts = sum_runs(is_start, np.False_)
+        is_proven &= (sum_runs(is_present, is_start) > max_length) | (run_counts == run_counts[-1])
+    values, own, is_proven = values[::-1], own[::-1], is_proven[::-1]
     is_present = values >= 0
-    following = fill_forward(values, is_present, np.full(len(columns), np.nan, values.dtype))[:-1]
+    following = fill_forward(values, is_present, no_values)[:-1]
     is_end = is_present & ((values != following) | ((own != Cause.NONE) & (own != cause)))
     marks = fill_forward(own * is_proven, is_proven | is_end, np.zeros(len(columns), np.uint8))[1:]
     causes = causes.copy()

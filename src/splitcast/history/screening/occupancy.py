@@ -3,6 +3,9 @@
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
+from splitcast.compiler.row_loops import (
+    sum_runs,
+)
 from splitcast.history.congestion import CONGESTED_RATIO
 from splitcast.history.ring import Ring
 from splitcast.history.screening.reference import TOLERANCES, Reference
@@ -18,7 +21,6 @@ from splitcast.schema.arrays import (
     Integers,
     average_present,
     compute_quantiles,
-    sum_runs,
 )
 from splitcast.schema.time_grid import DAY_S, HOUR_S
 
@@ -144,7 +146,7 @@ def replace_routine_zeros(
         return values, typical
     extended = np.vstack([earlier, values])
     zeros, hour_rows = (extended == 0).astype(np.int32), len(earlier)
-    lengths = sum_runs(zeros, extended > 0, np.zeros(1, np.int32))[hour_rows:]
+    lengths = sum_runs(zeros, extended > 0)[hour_rows:]
     totals = zeros.cumsum(axis=0)
     lengths = np.minimum(lengths, totals[hour_rows:] - totals[:-hour_rows])
     is_improbable = (reference.zero_rate[hours] ** lengths < MIN_RUN_PROBABILITY) & (values == 0)

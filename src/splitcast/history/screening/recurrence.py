@@ -7,7 +7,17 @@ of a week, while a nearby detector counts, are the dropouts of a failing detecto
 
 import numpy as np
 
-from splitcast.schema.arrays import Booleans, Floats, Integers, average_present
+from splitcast.compiler.row_loops import (
+    accumulate_rows,
+    select_values,
+    sum_runs,
+)
+from splitcast.schema.arrays import (
+    Booleans,
+    Floats,
+    Integers,
+    average_present,
+)
 
 RECURRING_DAYS = 3  # of one type, in a row
 WEEK_AGES = (7, 14)
@@ -35,7 +45,7 @@ def find_recurring_levels(
     levels, is_empty = np.full_like(typical, np.nan), np.zeros(typical.shape, np.bool_)
     if not is_candidate.any():
         return levels, is_empty
-    seen = np.where(rejected >= 0, rejected, means)
+    seen = select_values(rejected >= 0, rejected, means)
     is_low, is_high = seen <= LOW_RATIO * typical, seen > HIGH_RATIO * np.fmax(typical, 0)
     is_last_week = ages < WEEK_AGES[0]
     is_counting = np.pad(means[is_last_week] > LOW_RATIO * typical, ((0, 0), (0, 0), (0, 1)))
@@ -44,20 +54,21 @@ def find_recurring_levels(
     is_traffic = _find_added_traffic(means, rejected, noise, typical, ages)[:, None, None]
     is_traffic = is_traffic | np.isnan(rejected)
     is_usual = (means > 0) & np.isnan(rejected)
-    usual_counts = is_usual.reshape(-1, typical.shape[1]).cumsum(axis=0).reshape(seen.shape)
+    usual_counts = sum_runs(is_usual.reshape(-1, typical.shape[1]), np.False_).reshape(seen.shape)
     is_earlier = is_same_type & (ages[:, None] > 0)
     is_recent = is_earlier & (is_earlier[::-1].cumsum(axis=0)[::-1] <= RECURRING_DAYS)
     is_same_weekday = np.isin(ages, WEEK_AGES)[:, None]
     for is_selected, day_count in ((is_recent, RECURRING_DAYS), (is_same_weekday, len(WEEK_AGES))):
         is_used = is_selected[:, :, None] & (seen >= 0) & is_candidate
-        previous_counts = np.maximum.accumulate(np.where(is_used, usual_counts, -MIN_USUAL_HOURS))
+        used_counts = (usual_counts + MIN_USUAL_HOURS) * is_used - MIN_USUAL_HOURS
+        previous_counts = accumulate_rows(np.maximum, used_counts)
         is_continued = is_used[1:] & (usual_counts[1:] - previous_counts[:-1] < MIN_USUAL_HOURS)
         is_separate = ~is_continued.any(axis=0)
         # Two rises a week apart may as well be a weekly fault of the feed.
         is_rise = is_high if day_count == RECURRING_DAYS else is_high & is_traffic
         for is_unusual in (is_low, is_rise):
             is_recurring = is_separate & ((is_used & is_unusual).sum(axis=0) == day_count)
-            np.copyto(levels, np.fmin.reduce(np.where(is_used, seen, np.nan)), where=is_recurring)
+            np.copyto(levels, np.fmin.reduce(select_values(is_used, seen)), where=is_recurring)
     # Nothing is due at an hour that has had no traffic on this weekday, but has had some since.
     is_used = ((ages % WEEK_AGES[0] == 0)[:, None, None]) & (seen >= 0) & is_candidate
     has_reopened = usual_counts[-1] - (usual_counts * is_used).max(axis=0) >= MIN_USUAL_HOURS
@@ -73,7 +84,7 @@ def _find_added_traffic(
     More vehicles leave the noise of square roots unchanged. A factor multiplies it by its own root,
     and an offset divides it by that root. Only WEEK_AGES are tested, pooled if they are short.
     """
-    usual = np.sqrt(average_present(np.where(means >= 0, np.square(noise), np.nan)))
+    usual = np.sqrt(average_present(select_values(means >= 0, np.square(noise))))
     is_sample = (rejected > HIGH_RATIO * typical) & (typical > 0) & (usual > 0) & (noise >= 0)
     is_traffic = np.zeros(len(rejected), np.bool_)
     days = np.flatnonzero(np.isin(ages, WEEK_AGES))

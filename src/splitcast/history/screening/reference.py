@@ -8,10 +8,20 @@ from typing import NamedTuple
 
 import numpy as np
 
+from splitcast.compiler.row_loops import (
+    select_values,
+)
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
 from splitcast.history.screening.evidence import has_unit_factor
 from splitcast.history.screening.recurrence import find_recurring_levels
-from splitcast.schema.arrays import Booleans, Floats, Integers, compute_quantiles, replace_nan
+from splitcast.schema.arrays import (
+    Booleans,
+    Floats,
+    Integers,
+    compute_quantiles,
+    replace_nan,
+    zero_missing,
+)
 from splitcast.schema.quantities import Quantity
 from splitcast.schema.time_grid import HOUR_S
 
@@ -98,22 +108,22 @@ def summarize_day(values: Floats, causes: Causes, speeds: Floats, ceiling: Float
     is_learned = causes == Cause.SHIFTED
     is_learned &= is_learned.sum(axis=0) <= MAX_SHIFT_HOURS * rows_per_hour
     is_learned = (is_learned | (causes <= Cause.CLOSED)) & ~is_excessive
-    usable = np.where(is_learned, values, np.float32(np.nan))
+    usable = select_values(is_learned, values)
     roots = np.sqrt(usable)
     changes = np.square(roots - np.roll(roots, 1, axis=0))
     counts, pair_counts = sum_hours(usable >= 0), sum_hours(changes >= 0)
     lowest = np.fmin.reduce(usable)
     has_floor = sum_hours((changes == 0) & (usable == lowest)) > 0
     with np.errstate(invalid="ignore", divide="ignore"):
-        noise = np.sqrt(sum_hours(np.fmax(changes, 0)) / pair_counts)
+        noise = np.sqrt(sum_hours(zero_missing(changes)) / pair_counts)
         rejected = _summarize_rejected(values, causes * ~is_excessive)
         if (rejected > 0).any():
-            roots = np.sqrt(np.where(causes >= FIRST_SUSPECT, values, np.float32(np.nan)))
+            roots = np.sqrt(select_values(causes >= FIRST_SUSPECT, values))
             squares = np.square(roots - np.roll(roots, 1, axis=0))
-            masked_noise = np.sqrt(sum_hours(np.fmax(squares, 0)) / sum_hours(squares >= 0))
+            masked_noise = np.sqrt(sum_hours(zero_missing(squares)) / sum_hours(squares >= 0))
             np.copyto(noise, masked_noise, where=(rejected > 0) & (counts == 0))
         statistics = Statistics(
-            mean=sum_hours(np.fmax(usable, 0)) / counts,
+            mean=sum_hours(zero_missing(usable)) / counts,
             noise=noise,
             repeat_rate=sum_hours((changes == 0) & (usable > 0))
             / sum_hours((changes >= 0) & (usable > 0)),
@@ -122,7 +132,7 @@ def summarize_day(values: Floats, causes: Causes, speeds: Floats, ceiling: Float
             ),
             floor=np.where(has_floor, lowest, np.nan),
             is_excessive=np.tile(is_excessive.astype(np.float32), (HOURS, 1)),
-            speed=sum_hours(np.fmax(speeds, 0)) / sum_hours(speeds >= 0),
+            speed=sum_hours(zero_missing(speeds)) / sum_hours(speeds >= 0),
             rejected=rejected,
         )
     return np.array(statistics)
@@ -160,10 +170,10 @@ def build_reference(
     days = Statistics(*summaries.swapaxes(0, 1))  # each [day, hour, D]
     low, median, high = compute_quantiles(days.mean, (0.25, 0.5, 0.9))
     (typical,) = compute_quantiles(np.where(is_same_type[:, :, None], days.mean, np.nan), (0.5,))
-    (noise,) = compute_quantiles(np.where(days.mean >= 0, days.noise, np.nan), (0.75,))
+    (noise,) = compute_quantiles(select_values(days.mean >= 0, days.noise), (0.75,))
     (zero_rate,) = compute_quantiles(days.zero_rate, (0.75,))
     day_counts = combine_adjacent_hours(np.add, (days.repeat_rate >= 0).sum(0, dtype=np.float32))
-    repeats = combine_adjacent_hours(np.add, np.fmax(days.repeat_rate, 0).sum(axis=0))
+    repeats = combine_adjacent_hours(np.add, zero_missing(days.repeat_rate).sum(axis=0))
     repeat_rate = (repeats * rows_per_hour + 1) / (day_counts * rows_per_hour + 2)
 
     daily_peaks = np.sort(np.fmax(np.fmax.reduce(days.mean, axis=1), 0), axis=0)

@@ -7,6 +7,11 @@ A comparison with NaN is false, so a rule without a reference masks nothing.
 
 import numpy as np
 
+from splitcast.compiler.row_loops import (
+    fill_forward,
+    select_values,
+    sum_runs,
+)
 from splitcast.history.screening.reference import Reference, Tolerances
 from splitcast.schema.arrays import (
     Booleans,
@@ -14,9 +19,9 @@ from splitcast.schema.arrays import (
     Integers,
     average_present,
     compute_quantiles,
-    fill_forward,
+    count_columns,
     replace_nan,
-    sum_runs,
+    zero_missing,
 )
 from splitcast.schema.time_grid import HOUR_S
 
@@ -89,7 +94,7 @@ class DetectorRules:
             np.minimum(np.abs(roots - all_roots[1:-1]), np.abs(roots - np.sqrt(typical))) / noise
         )
         is_usual = recent >= self._low_roots[hours] - noise
-        expected = np.where(is_usual, recent, np.fmax(recent, self._high_roots[hours]))
+        expected = select_values(is_usual, recent, np.fmax(recent, self._high_roots[hours]))
         limits = np.maximum(
             expected * self._tolerances.spike_factor**0.5, expected + SPIKE_DEVIATIONS * noise
         )
@@ -144,23 +149,20 @@ class DetectorRules:
         hours: Integers,
         jumps: Floats,
         shares: Floats,
-        was_faulty: Booleans,
+        is_shared: Booleans,
         initial: Integers,
     ) -> tuple[Booleans, Integers]:
         """Return is_stuck, and the evidence [D] that the last run of equal values is no chance.
 
-        previous holds the last reading before each row.
+        previous holds the last reading before each row. is_shared is from find_shared_repeats.
         """
         is_repeat = (values == previous) & (values > 0)
         is_start = (values >= 0) & ~is_repeat
-        jump_evidence = np.fmin(
-            np.fmax(jumps * jumps * (EVIDENCE_PER_NAT / 4), 0), MAX_JUMP_EVIDENCE
-        )
+        jump_evidence = _limit_values(jumps * jumps * (EVIDENCE_PER_NAT / 4), MAX_JUMP_EVIDENCE)
         # Smaller values repeat more often.
         discounts = (np.log(shares) * EVIDENCE_PER_NAT).astype(np.int32)
-        terms = np.maximum(self._repeat_evidence[hours] + discounts, 0) * is_repeat
-        repeat_counts, counts = ((x & ~was_faulty).sum(axis=1) for x in (is_repeat, values > 0))
-        is_shared = repeat_counts > SITE_REPEAT_FRACTION * counts
+        terms = self._repeat_evidence[hours] + discounts
+        terms *= is_repeat & (terms > 0)
         terms[is_shared] = np.minimum(terms[is_shared], self._site_repeat_evidence)
         terms += jump_evidence.astype(np.int32) * is_start
         evidence = sum_runs(terms, is_start, initial)
@@ -177,19 +179,23 @@ class DetectorRules:
         """
         limits = self._stopped_limits[hours] * shares
         is_zero = values <= limits
-        is_stopped, final = np.zeros(values.shape, np.bool_), initial.copy()
-        columns = np.flatnonzero(is_zero.any(axis=0) | (initial > 0))
-        if len(columns):
-            nats = self._zero_nats[:, columns][hours]
-            if self._tolerances.is_count:
-                nats = nats * shares[:, columns]
-            nats = np.fmax(nats, due_counts[:, columns] / 2)
-            terms = _convert_to_evidence(np.minimum(nats, self._max_zero_nats[:, columns][hours]))
-            terms *= is_zero[:, columns]
-            evidence = sum_runs(terms, (values > limits)[:, columns], initial[columns])
-            is_stopped[:, columns] = evidence >= STOPPED_EVIDENCE
-            final[columns] = np.minimum(evidence[-1], STOPPED_EVIDENCE)
-        return is_stopped, final
+        if not (np.count_nonzero(is_zero) or np.count_nonzero(initial)):
+            return is_zero, initial.copy()
+        nats = self._zero_nats[hours]
+        if self._tolerances.is_count:
+            nats = nats * shares
+        nats = np.fmax(nats, due_counts / 2)
+        terms = _convert_to_evidence(np.minimum(nats, self._max_zero_nats[hours]))
+        terms *= is_zero
+        evidence = sum_runs(terms, values > limits, initial)
+        return evidence >= STOPPED_EVIDENCE, np.minimum(evidence[-1], STOPPED_EVIDENCE)
+
+
+def find_shared_repeats(values: Floats, previous: Floats, was_faulty: Booleans) -> Booleans:
+    """Return [row]: nearly all working detectors repeat their previous reading."""
+    is_counted = (values > 0) & ~was_faulty
+    repeat_counts = count_columns(is_counted & (values == previous))
+    return repeat_counts > SITE_REPEAT_FRACTION * count_columns(is_counted)
 
 
 def _find_source_hours(reference: Reference, interval_s: int) -> float | None:
@@ -200,4 +206,10 @@ def _find_source_hours(reference: Reference, interval_s: int) -> float | None:
 
 
 def _convert_to_evidence(nats: Floats) -> Integers:
-    return (np.fmin(np.fmax(nats, 0), 100) * EVIDENCE_PER_NAT).astype(np.int32)
+    return (_limit_values(nats, 100) * EVIDENCE_PER_NAT).astype(np.int32)
+
+
+def _limit_values(values: Floats, limit: float) -> Floats:
+    """Return values from 0 to limit, and 0 for NaN. NumPy vectorizes that only with arrays."""
+    limited = zero_missing(values)
+    return np.minimum(limited, np.full_like(limited, limit), out=limited)

@@ -4,10 +4,17 @@ import math
 from collections.abc import Mapping
 from dataclasses import replace
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 import xxhash
 
+from splitcast.compiler.row_loops import (
+    accumulate_rows,
+    fill_forward,
+    select_values,
+    sum_runs,
+)
 from splitcast.history.periods import Period, mark_periods
 from splitcast.history.ring import NO_ROW, Ring
 from splitcast.history.screening.carryover import (
@@ -40,7 +47,9 @@ from splitcast.history.screening.faults import (
     find_initial_faults,
     mark_run_starts,
 )
+from splitcast.history.screening.levels import LevelMeter
 from splitcast.history.screening.occupancy import find_queues, get_full_value, replace_routine_zeros
+from splitcast.history.screening.pass_cache import PassCache
 from splitcast.history.screening.reference import (
     HOURS,
     MAX_SHIFT_HOURS,
@@ -60,6 +69,7 @@ from splitcast.history.screening.rules import (
     RECENT_ROWS,
     STOPPED_EVIDENCE,
     DetectorRules,
+    find_shared_repeats,
 )
 from splitcast.history.screening.shifts import (
     MAX_GAP_S,
@@ -79,10 +89,8 @@ from splitcast.schema.arrays import (
     Booleans,
     Floats,
     Integers,
-    accumulate_rows,
     compute_quantiles,
-    fill_forward,
-    mask_values,
+    zero_missing,
 )
 from splitcast.schema.quantities import Quantity
 from splitcast.schema.time_grid import DAY_S, HOUR_S, SATURDAY, TimeGrid
@@ -95,6 +103,21 @@ EVENT_CEILING_FACTOR = 2.0  # times the site's highest ceiling, which a declared
 MIN_TRAFFIC_READINGS = 3  # masked as too high within an hour; zeros between them are no closure
 MIN_UNLEARNED_DOUBT_S = 3 * HOUR_S  # of evidence at a day's end, so that its level is not learned
 MIN_DECLARED_SHARE = 1 / 3  # of the detectors, for a declared event to explain a shift
+
+
+class _Batch(NamedTuple):
+    """The inputs of the rules that all passes over `rows` share. Arrays are [row, D]."""
+
+    rows: range
+    extended: Floats  # `values`, after RECENT_ROWS earlier rows
+    values: Floats  # of the target; NaN in a declared closure and in an empty interval
+    filled: Floats  # [1 + row, D] from `fill_forward`
+    previous: Floats  # the last reading before each row
+    hours: Integers  # [row]
+    typical: Floats
+    is_planned: Booleans | None  # for the rows of `extended`; this and the next need an annotation
+    is_event: Booleans | None
+    is_empty: Booleans | None  # if the target is speed
 
 
 class Screener:
@@ -185,7 +208,7 @@ class Screener:
             if end % day_rows == 0 or end >= recent_row:
                 self._checkpoints[end] = state
             if end % day_rows == 0 and state.reference is not None:
-                rows = np.arange(end - day_rows, end)
+                rows = range(end - day_rows, end)
                 has_lasting_drop = self._has_lasting_drop(end - day_rows, state)
                 summary = self._summarize_rows(rows, state.reference, has_lasting_drop)
                 self._summaries[end // day_rows - 1] = summary
@@ -298,9 +321,7 @@ class Screener:
             shift = earlier if is_ongoing or age_s > MAX_SHIFT_HOURS * HOUR_S else None
         return shift is not None and shift.is_unit_sized and shift.get_offset() < 0
 
-    def _summarize_rows(
-        self, rows: Integers, reference: Reference, has_lasting_drop: bool
-    ) -> Floats:
+    def _summarize_rows(self, rows: range, reference: Reference, has_lasting_drop: bool) -> Floats:
         values = self._targets.read_rows(rows)
         causes = mark_run_starts(values, self.causes.read_rows(rows), Cause.DEAD)
         # Other stuck runs teach that a speed rests at one value, or that hourly totals are divided.
@@ -315,11 +336,11 @@ class Screener:
             causes[causes == Cause.SHIFTED] = Cause.PLANNED
         speeds = np.full_like(values, np.nan)
         if self._has_speeds():
-            sent = self._readings["speed"].read_rows(rows)
+            sent = self._readings["speed"].read_floats(rows)
             is_learned = (
                 mark_run_starts(sent, self.speed_causes.read_rows(rows), Cause.STUCK) == Cause.NONE
             )
-            np.copyto(speeds, sent, where=is_learned)
+            speeds = select_values(is_learned, sent)
         return summarize_day(values, causes, speeds, reference.ceiling)
 
     def _begin_rows(
@@ -464,26 +485,21 @@ class Screener:
         So they run until that is stable, which takes a second pass if a fault begins or ends.
         """
         initial = np.array([state.faults.is_faulty, state.faults.is_speed_stuck])
-        assumed = initial[:, None].repeat(stop - start, axis=1)
+        assumed, cache = initial[:, None].repeat(stop - start, axis=1), PassCache()
+        assert state.reference is not None
+        if self._rules is None or self._rules.reference is not state.reference:
+            self._rules = DetectorRules(state.reference, self._tolerances, self._grid.interval_s)
+        batch = self._read_batch(range(start, stop), state)
         while True:
-            found, result = self._apply_rules(start, stop, state, assumed)
+            found, result = self._apply_rules(batch, state, assumed, cache)
             if np.array_equal(found, assumed):
                 return result
             assumed = found
 
-    def _apply_rules(
-        self, start: int, stop: int, state: ScreeningState, assumed: Booleans
-    ) -> tuple[Booleans, ScreeningState]:
-        """Return the faults that are found with the assumed ones, and the state after the rows.
-
-        Both are [2, row, D]: the detector is faulty before the row, and its speed is stuck.
-        """
+    def _read_batch(self, span: range, state: ScreeningState) -> _Batch:
         assert state.reference is not None
-        was_faulty = assumed[0]
-        if self._rules is None or self._rules.reference is not state.reference:
-            self._rules = DetectorRules(state.reference, self._tolerances, self._grid.interval_s)
-        rules, rows = self._rules, np.arange(start - RECENT_ROWS, stop)
-        extended = self._targets.read_rows(range(start - RECENT_ROWS, stop))
+        rows = np.arange(span.start - RECENT_ROWS, span.stop)
+        extended = self._targets.read_rows(range(span.start - RECENT_ROWS, span.stop))
         is_planned = is_event = None
         if self.periods:
             is_planned = mark_periods(self.periods, "closure", rows, self._width)
@@ -496,12 +512,25 @@ class Screener:
             is_empty = is_empty[RECENT_ROWS:]
         values, rows = extended[RECENT_ROWS:], rows[RECENT_ROWS:]
         fractional_hours = self._convert_to_hours(rows)
-        hours, is_present = fractional_hours.astype(np.int64), values >= 0
         typical = interpolate_typical(state.reference, fractional_hours, self._tolerances.is_count)
-        is_speed_stuck, faults = self._find_speed_faults(range(start, stop), assumed, state)
-        shifts, level, speed_level = self._find_shifts(
-            range(start, stop), values, typical, is_event, assumed, state
-        )
+        filled = fill_forward(values, values >= 0, state.last_values)
+        hours, masks = fractional_hours.astype(np.int64), (is_planned, is_event, is_empty)
+        return _Batch(span, extended, values, filled, filled[:-1], hours, typical, *masks)
+
+    def _apply_rules(
+        self, batch: _Batch, state: ScreeningState, assumed: Booleans, cache: PassCache
+    ) -> tuple[Booleans, ScreeningState]:
+        """Return the faults that are found with the assumed ones, and the state after the rows.
+
+        Both are [2, row, D]: the detector is faulty before the row, and its speed is stuck.
+        """
+        assert state.reference is not None and self._rules is not None
+        span, extended, values, filled, previous, hours, typical = batch[:7]
+        is_planned, is_event, is_empty = batch[7:]
+        start, stop, rules, was_faulty = span.start, span.stop, self._rules, assumed[0]
+        rows, is_present = np.arange(start, stop), values >= 0
+        is_speed_stuck, faults = self._find_speed_faults(span, assumed, state, cache)
+        shifts, level, speed_level = self._find_shifts(batch, assumed, state, cache)
         if is_planned is not None and is_event is not None and self._has_speeds():
             speed_causes = self.speed_causes.read_rows(range(start, stop))
             is_declared = is_event | is_planned[RECENT_ROWS:]
@@ -509,41 +538,49 @@ class Screener:
             self.speed_causes.write_rows(range(start, stop), speed_causes)
 
         # Each detector is judged against the traffic that the site has now.
-        typical *= shifts.factors
-        shares = np.minimum(shifts.factors, np.ones_like(values))
-        is_spike, is_code, jumps = rules.find_spikes(extended, hours, typical)
+        typical, shares = cache.call(_scale_typical, typical, shifts.factors)
+        is_spike, is_code, jumps = cache.call(rules.find_spikes, extended, hours, typical)
+        is_spike = is_spike.copy()
         if shifts.is_shifted.any():
             is_spike &= is_code | ~(shifts.is_shifted & (values < 2 * typical))
         judged, is_exempt = values, None
         if is_event is not None:  # which does not explain the zeros of a blocked loop
-            shares[is_event & ~self._find_blocked_loops(rows, state.reference)] = EVENT_SHARE
+            shares = shares.copy()
+            shares[is_event & ~self._find_blocked_loops(span, state.reference)] = EVENT_SHARE
             limit = EVENT_CEILING_FACTOR * np.fmax.reduce(state.reference.ceiling)
             is_exempt = is_event & ~(is_code | (values > limit))
             is_spike &= ~is_exempt
-        filled = fill_forward(values, is_present, state.last_values)
-        is_stuck, repeat_evidence = rules.sum_repeat_evidence(
-            values, filled[:-1], hours, jumps, shares, was_faulty, state.repeat_evidence
+        is_shared = find_shared_repeats(values, previous, was_faulty)
+        is_stuck, repeat_evidence = cache.call(
+            rules.sum_repeat_evidence,
+            values,
+            previous,
+            hours,
+            jumps,
+            shares,
+            is_shared,
+            state.repeat_evidence,
         )
         if self._target == "occupancy":
             is_queue, is_standstill = self._find_queues(range(start, stop), state.reference)
             is_spike &= ~is_queue
-            is_stuck &= ~is_standstill
+            is_stuck = is_stuck & ~is_standstill
             judged = judged * ~is_queue
         run_rows = count_run_rows(self._grid.interval_s)
-        is_initial, faults = find_initial_faults(
-            values, filled[:-1], rules.lacks_repeat_rates, faults, run_rows
+        is_initial, faults = cache.call(
+            find_initial_faults, values, previous, rules.lacks_repeat_rates, faults, run_rows
         )
-        is_stuck |= is_initial
-        is_excess = rules.find_excess(
-            judged, filled[:-1], hours, is_spike, state.is_excess, is_exempt
+        is_stuck = is_stuck | is_initial
+        is_excess = cache.call(
+            rules.find_excess, judged, previous, hours, is_spike, state.is_excess, is_exempt
         )
         causes: Causes = np.zeros(values.shape, np.uint8)
         causes[is_spike] = Cause.SPIKE
         is_rate = np.zeros_like(is_excess)
         if self._tolerances.is_count:
             is_reset = (shifts.is_wrong & ~was_faulty) | is_stuck
-            is_rate, faults = find_hourly_rates(
-                values, typical, is_reset, faults, self._grid.interval_s
+            is_rate, faults = cache.call(
+                find_hourly_rates, values, typical, is_reset, faults, self._grid.interval_s
             )
         causes[is_excess | is_rate] = Cause.EXCESS
         causes[is_stuck & is_present] = Cause.STUCK
@@ -551,11 +588,11 @@ class Screener:
         # is still a zero, and any other reading is traffic.
         is_ignored = is_masked = (causes != Cause.NONE) & (values > 0)
         if shifts.is_wrong.any():
-            is_wrong = shifts.is_wrong & ~(was_faulty & (values == filled[:-1]))
+            is_wrong = shifts.is_wrong & ~(was_faulty & (values == previous))
             causes[is_wrong & is_present] = Cause.WRONG_SCALE
             is_masked = is_masked | (is_wrong & ((values > 0) | shifts.is_drop))
             is_ignored = np.where(is_wrong, shifts.is_drop | is_code, is_ignored)
-        trusted = np.where(is_ignored, np.float32(np.nan), values)
+        trusted = select_values(~is_ignored, values)
         if is_empty is not None:
             trusted[is_empty], causes[is_empty] = 0, Cause.PLANNED
             is_present |= is_empty
@@ -564,13 +601,13 @@ class Screener:
             sent = self._targets.read_rows(range(start, stop))
             np.copyto(trusted, sent, where=is_planned[RECENT_ROWS:] & (sent > 0))
         if self._tolerances.is_count:
-            due_counts = np.minimum(typical, filled[:-1])
+            due_counts = np.minimum(typical, previous)
         elif flows := self._readings.get("flow"):
             due_counts = estimate_due_counts(flows, rows, self._rows_per_day, was_faulty)
         else:
             due_counts = np.zeros_like(values)
-        is_stopped, zero_evidence = rules.sum_zero_evidence(
-            trusted, due_counts, hours, shares, state.zero_evidence
+        is_stopped, zero_evidence = cache.call(
+            rules.sum_zero_evidence, trusted, due_counts, hours, shares, state.zero_evidence
         )
         closed_rows, stop_times = self._empty_state.closed_rows, state.stop_times
         is_failed = is_stopped
@@ -578,14 +615,15 @@ class Screener:
             times = rows[:, None] * self._grid.interval_s
             was_stopped = np.vstack([state.zero_evidence >= STOPPED_EVIDENCE, is_stopped[:-1]])
             onset_times = (is_stopped & ~was_stopped) * times
-            all_stop_times = np.maximum(np.maximum.accumulate(onset_times), stop_times)
+            np.maximum(onset_times[0], stop_times, out=onset_times[0])
+            all_stop_times = accumulate_rows(np.maximum, onset_times)
             stop_times = all_stop_times[-1].copy()
             is_low = trusted < np.minimum(state.reference.low[hours] * shares, typical) / 2
             is_reduced = ~is_stopped & (trusted > 0) & is_low
             if is_planned is not None:
                 is_reduced |= is_planned[RECENT_ROWS:] & ~is_stopped
             is_flowing = (filled[1:] > 0) & ~(is_stopped | is_reduced | is_stuck)
-            is_blocked = self._find_blocked_loops(rows, state.reference)
+            is_blocked = cache.call(self._find_blocked_loops, span, state.reference)
             is_recent = times - all_stop_times <= max(MAX_STOP_LAG_S, self._grid.interval_s)
             traffic = Traffic(
                 is_stopped,
@@ -596,8 +634,8 @@ class Screener:
                 is_blocked,
                 is_recent,
             )
-            is_closed, is_expired, closed_times = self._find_closures(
-                rows, traffic, faults.closed_times
+            is_closed, is_expired, closed_times = cache.call(
+                self._find_closures, rows, traffic, faults.closed_times
             )
             faults = faults._replace(closed_times=closed_times)
             if is_closed.any():
@@ -608,9 +646,9 @@ class Screener:
                     is_traffic &= ~find_frequent_zeros(
                         self._targets, start, zero_rates, self._rows_per_day // HOURS
                     )
-                is_closed &= ~is_traffic
+                is_closed = is_closed & ~is_traffic
             if is_planned is not None:  # a declared closure replaces a detected one while it lasts
-                is_closed &= ~is_planned[RECENT_ROWS:]
+                is_closed = is_closed & ~is_planned[RECENT_ROWS:]
             causes[is_stopped & (trusted == 0)] = Cause.DEAD
             causes[is_closed & ~(is_masked | is_expired)] = Cause.CLOSED
             is_failed = is_stopped & (is_expired | ~is_closed)
@@ -651,17 +689,17 @@ class Screener:
             stop_times=stop_times,
             closed_rows=closed_rows,
             usable_counts=state.usable_counts + is_usable.sum(axis=0, dtype=np.int32),
-            usable_totals=state.usable_totals + (np.fmax(values, 0) * is_usable).sum(axis=0),
+            usable_totals=state.usable_totals + (zero_missing(values) * is_usable).sum(axis=0),
             envelope=state.envelope,
             faults=faults._replace(is_faulty=is_faulty[-1].copy()),
             learned_factors=state.learned_factors,
             doubts=state.doubts,
         )
 
-    def _find_blocked_loops(self, rows: Integers, reference: Reference) -> Booleans:
+    def _find_blocked_loops(self, rows: range, reference: Reference) -> Booleans:
         if occupancies := self._readings.get("occupancy"):
             limit = BLOCKED_OCCUPANCY * self.get_full_occupancy(reference)
-            return np.asarray(occupancies.read_rows(rows) >= limit)
+            return occupancies.read_floats(rows) >= limit
         return np.zeros((len(rows), self._width), np.bool_)
 
     def _find_closures(
@@ -683,7 +721,7 @@ class Screener:
             return np.zeros_like(is_stopped), is_stopped, closed_times
         gap_rows = MAX_GAP_S // self._grid.interval_s + 1
         is_present = self._targets.read_rows(range(rows[0] - gap_rows, rows[-1] + 1)) >= 0
-        counts = accumulate_rows(np.add, is_present.astype(np.int32))
+        counts = sum_runs(is_present, np.False_)
         is_flowing = (
             traffic.is_flowing & ~traffic.is_stuck & (counts[gap_rows:] > counts[:-gap_rows])
         )
@@ -705,7 +743,7 @@ class Screener:
             assumed = found
 
     def _find_speed_faults(
-        self, rows: range, was_faulty: Booleans, state: ScreeningState
+        self, rows: range, was_faulty: Booleans, state: ScreeningState, cache: PassCache
     ) -> tuple[Booleans, Faults]:
         """Write speed_causes without those of shifts, and return find_stuck_speeds."""
         if not self._has_speeds():
@@ -714,9 +752,10 @@ class Screener:
         readings, free_speeds = self._readings, state.reference.free_speed
         interval_s, is_faulty = self._grid.interval_s, was_faulty[0] | was_faulty[1]
         causes = find_speed_faults(
-            readings, self._target, rows, free_speeds, self.nearby, is_faulty, interval_s
+            readings, self._target, rows, free_speeds, self.nearby, is_faulty, interval_s, cache
         )
-        is_stuck, faults = find_stuck_speeds(
+        is_stuck, faults = cache.call(
+            find_stuck_speeds,
             readings,
             rows,
             causes == Cause.STUCK,
@@ -726,7 +765,7 @@ class Screener:
             interval_s,
         )
         if is_stuck.any():
-            is_sent = readings["speed"].read_rows(rows) >= 0
+            is_sent = readings["speed"].read_floats(rows) >= 0
             causes[is_stuck[1:] & is_sent & (causes == Cause.NONE)] = Cause.STUCK
         self.speed_causes.write_rows(rows, causes)
         return is_stuck, faults
@@ -757,7 +796,10 @@ class Screener:
         values = self._targets.read_rows(range(start - hour_rows - 1, stop))
         is_high = (causes == Cause.SPIKE) | (causes == Cause.EXCESS)
         is_high &= ~np.isin(values[1:], ERROR_CODES)
-        totals, after_zeros = is_high.cumsum(axis=0), (is_high & (values[:-1] == 0)).cumsum(axis=0)
+        totals, after_zeros = (
+            sum_runs(is_high, np.False_),
+            sum_runs(is_high & (values[:-1] == 0), np.False_),
+        )
         stop_indices = stop_times // self._grid.interval_s - (start - hour_rows)
         indices = np.arange(stop - start)[:, None]
         first_indices = stop_indices.clip(indices, indices + hour_rows)
@@ -765,16 +807,11 @@ class Screener:
         return np.asarray(np.maximum(counts, after_zeros[hour_rows:] - after_zeros[:-hour_rows]))
 
     def _find_shifts(
-        self,
-        rows: range,
-        values: Floats,
-        typical: Floats,
-        is_event: Booleans | None,
-        was_faulty: Booleans,
-        state: ScreeningState,
+        self, batch: _Batch, was_faulty: Booleans, state: ScreeningState, cache: PassCache
     ) -> tuple[ShiftMasks, LevelState, LevelState]:
         """Return the target's shifts, and the levels after rows. Adds to speed_causes."""
         assert state.reference is not None
+        rows, values, typical, is_event = batch.rows, batch.values, batch.typical, batch.is_event
         start, is_declared = rows.start, [False] * len(rows)
         if is_event is not None:
             is_declared = (is_event.mean(axis=1) >= MIN_DECLARED_SHARE).tolist()
@@ -787,12 +824,13 @@ class Screener:
         assert self._rules is not None
         hours = np.arange(start, rows.stop) % self._rows_per_day * HOURS // self._rows_per_day
         if self._target == "occupancy":
-            values, typical = self._read_targets(reference, rows)
+            values, typical = cache.call(self._read_targets, reference, rows)
         inputs = ShiftInputs(
             rows,
-            mask_values(values.copy(), was_faulty[0]),
+            select_values(~was_faulty[0], values),
             typical,
             partial(self._read_targets, reference),
+            cache.call(LevelMeter, typical, self._tolerances.is_count),
             was_faulty[0],
             state.last_values,
             self._rules.highest,
@@ -801,9 +839,11 @@ class Screener:
             is_confirmed,
         )
         if self._has_speeds():
-            speeds, free_speeds = self._read_free_speeds(reference, rows)
+            speeds, free_speeds = cache.call(self._read_free_speeds, reference, rows)
+            is_faulty = was_faulty[0] | was_faulty[1]
             speed_inputs = inputs._replace(
-                values=mask_values(speeds, is_faulty := was_faulty[0] | was_faulty[1]),
+                values=select_values(~is_faulty, speeds),
+                meter=cache.call(_create_speed_meter, free_speeds),
                 is_faulty=is_faulty,
                 typical=free_speeds,
                 read_rows=partial(self._read_free_speeds, reference),
@@ -836,7 +876,7 @@ class Screener:
 
     def _read_free_speeds(self, reference: Reference, rows: range) -> tuple[Floats, Floats]:
         """Return the speeds beside another target, and the free-flow speeds."""
-        speeds = self._readings["speed"].read_rows(rows).astype(np.float32)
+        speeds = self._readings["speed"].read_floats(rows)
         return speeds, reference.free_speed.repeat(len(rows), axis=0)
 
     def _convert_to_hours(self, rows: Integers) -> Floats:
@@ -845,6 +885,15 @@ class Screener:
         if self._rules and (period := self._rules.source_hours):
             return (hours // period + 0.5) * period
         return hours
+
+
+def _scale_typical(typical: Floats, factors: Floats) -> tuple[Floats, Floats]:
+    """Return the typical values at the site's level, and their shares of `typical` up to 1."""
+    return typical * factors, np.minimum(factors, np.ones_like(typical))
+
+
+def _create_speed_meter(free_speeds: Floats) -> LevelMeter:
+    return LevelMeter(free_speeds, TOLERANCES["speed"].is_count)
 
 
 def _confirm_columns(before: LevelState, after: LevelState, is_confirmed: Booleans) -> LevelState:

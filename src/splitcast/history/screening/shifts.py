@@ -17,6 +17,10 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from splitcast.compiler.row_loops import (
+    fill_forward,
+    sum_runs,
+)
 from splitcast.history.ring import NO_ROW, Ring
 from splitcast.history.screening.evidence import (
     Factors,
@@ -26,9 +30,14 @@ from splitcast.history.screening.evidence import (
     is_speed_rescaled,
     refutes_rescaling,
 )
-from splitcast.history.screening.levels import Levels, is_refuted_by_small_counts, measure_levels
+from splitcast.history.screening.levels import (
+    LevelMeter,
+    Levels,
+    is_refuted_by_small_counts,
+    measure_levels,
+)
 from splitcast.history.screening.reference import TOLERANCES
-from splitcast.schema.arrays import Booleans, Floats, compute_quantiles, fill_forward
+from splitcast.schema.arrays import Booleans, Floats, compute_quantiles, count_columns
 from splitcast.schema.quantities import Quantity
 from splitcast.schema.time_grid import DAY_S, HOUR_S
 
@@ -117,6 +126,7 @@ class ShiftInputs(NamedTuple):
     values: Floats  # [row, D] NaN where is_faulty
     typical: Floats  # [row, D]
     read_rows: Callable[[range], tuple[Floats, Floats]]  # returns those two for earlier rows
+    meter: LevelMeter | None  # with `typical`, if the rows may be measured again
     is_faulty: Booleans  # [row, D] such a detector counts as silent, also in the earlier rows
     last_values: Floats  # [D] before rows, however old
     highest: Floats  # [D] the highest usual value of any hour
@@ -214,7 +224,7 @@ class ShiftFinder:
         """
         samples, row_count = self._measure_levels(inputs), len(inputs.rows)
         levels, upper_levels, counts, volumes, _, has_reference, is_majority = samples
-        reading_counts = (inputs.values >= 0).sum(axis=1)
+        reading_counts = count_columns(inputs.values >= 0)
         is_sample = counts >= np.minimum(np.maximum(reading_counts, 1), MIN_DETECTORS)
         is_lower = is_majority & (counts >= MIN_DETECTORS) & has_reference
         is_lower &= upper_levels > DEAD_LEVEL
@@ -255,7 +265,7 @@ class ShiftFinder:
         A detector that has none within MAX_GAP_S is not late but silent, and does not count.
         """
         rows, values, typical = inputs.rows, inputs.values, inputs.typical
-        samples = measure_levels(values, typical, self._is_count)
+        samples = (inputs.meter or LevelMeter(typical, self._is_count)).measure_values(values)
         is_partial = ~samples.is_majority & (samples.detector_counts > 0)
         if not is_partial.any():
             return samples
@@ -266,7 +276,7 @@ class ShiftFinder:
         age_limit = -(-MAX_READING_AGE_S // self._interval_s)
         gap_rows = MAX_GAP_S // self._interval_s + 1
         earlier_values, earlier_typical = inputs.read_rows(range(rows.start - gap_rows, rows.stop))
-        totals = np.cumsum(earlier_values >= 0, axis=0, dtype=np.int32)
+        totals = sum_runs(earlier_values >= 0, np.False_)
         is_silent = is_partial[:, None] & (
             (totals[gap_rows:] == totals[:-gap_rows]) | inputs.is_faulty
         )
@@ -588,5 +598,9 @@ def _select_inputs(inputs: ShiftInputs, row_count: int, is_selected: Booleans) -
 
     values, typical = inputs.values[:row_count] * factors, inputs.typical[:row_count] * factors
     return inputs._replace(
-        rows=inputs.rows[:row_count], values=values, typical=typical, read_rows=read_rows
+        rows=inputs.rows[:row_count],
+        values=values,
+        typical=typical,
+        read_rows=read_rows,
+        meter=None,
     )

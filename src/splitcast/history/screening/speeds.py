@@ -5,18 +5,22 @@ from collections.abc import Mapping
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
+from splitcast.compiler.row_loops import (
+    accumulate_rows,
+    fill_forward,
+    sum_runs,
+)
 from splitcast.history.congestion import CONGESTED_RATIO
 from splitcast.history.ring import Ring
 from splitcast.history.screening.causes import Cause, Causes
 from splitcast.history.screening.faults import Faults, extend_faults
+from splitcast.history.screening.pass_cache import PassCache
 from splitcast.schema.arrays import (
     Booleans,
     Floats,
     Integers,
-    accumulate_rows,
     compute_quantiles,
-    fill_forward,
-    sum_runs,
+    count_columns,
 )
 from splitcast.schema.quantities import Quantity
 from splitcast.schema.time_grid import DAY_S, HOUR_S
@@ -72,6 +76,7 @@ def find_speed_faults(
     nearby: Integers,
     is_faulty: Booleans,
     interval_s: int,
+    cache: PassCache,
 ) -> Causes:
     """Return the causes of speeds beside another target. free_speeds is [1, D].
 
@@ -81,22 +86,14 @@ def find_speed_faults(
     Each kind of evidence expires, because the repeated speed would otherwise be learned.
     The speeds of is_faulty show no queue.
     """
-    speeds, targets = readings["speed"], readings[target]
-    run_rows = count_stuck_rows(interval_s)
+    speeds, run_rows = readings["speed"], count_stuck_rows(interval_s)
     span = range(rows.start - run_rows, rows.stop)
-    values = speeds.read_rows(span).astype(np.float32)
-    causes = np.zeros((len(rows), values.shape[1]), np.uint8)
-    limit = MAX_SPEED_FACTOR * np.fmax.reduce(free_speeds[0])
-    causes[(values[run_rows:] > limit) & (free_speeds > 0)] = Cause.EXCESS
-    is_repeat = values[1:] == values[:-1]
-    is_repeat &= np.abs(values[1:] - free_speeds) > MAX_CONSTANT_DEVIATION * free_speeds
-    if is_repeat[run_rows - 1 :].any():
-        changes = np.zeros(values.shape, np.int32)
-        changes[1:] = np.abs(np.diff(targets.read_rows(span), axis=0)) > 0
-        changes = accumulate_rows(np.add, changes)
-        lengths = sum_runs(is_repeat.astype(np.int32), ~is_repeat, np.zeros(1, np.int32))
-        is_varying = 2 * (changes[run_rows:] - changes[:-run_rows]) > run_rows
-        is_stuck = (lengths[run_rows - 1 :] >= run_rows) & is_varying
+    values, is_excess, is_steady = cache.call(_compare_speeds, speeds, span, free_speeds, run_rows)
+    causes: Causes = is_excess * Cause.EXCESS
+    if is_steady.any():
+        changes = sum_runs(np.abs(np.diff(readings[target].read_rows(span), axis=0)) > 0, np.False_)
+        changes = np.concatenate([np.zeros_like(changes[:1]), changes])
+        is_stuck = is_steady & (2 * (changes[run_rows:] - changes[:-run_rows]) > run_rows)
         is_slow = values[run_rows:] < (1 - MAX_CONSTANT_DEVIATION) * free_speeds
         padded = np.pad(is_slow & ~is_faulty, ((0, 0), (0, 1)))
         for column in np.flatnonzero((is_stuck & is_slow).any(axis=0)).tolist():
@@ -118,6 +115,24 @@ def find_speed_faults(
     return causes
 
 
+def _compare_speeds(
+    speeds: Ring, span: range, free_speeds: Floats, run_rows: int
+) -> tuple[Floats, Booleans, Booleans]:
+    """Return the speeds of span, and two masks of its rows from run_rows on.
+
+    The first has the impossible speeds, and the second those that have repeated run_rows times far
+    from the free-flow speed.
+    """
+    values = speeds.read_floats(span)
+    limit = MAX_SPEED_FACTOR * np.fmax.reduce(free_speeds[0])
+    is_repeat = values[1:] == values[:-1]
+    is_repeat &= np.abs(values[1:] - free_speeds) > MAX_CONSTANT_DEVIATION * free_speeds
+    is_steady = is_repeat[run_rows - 1 :]
+    if is_steady.any():
+        is_steady = sum_runs(is_repeat, ~is_repeat)[run_rows - 1 :] >= run_rows
+    return values, (values[run_rows:] > limit) & (free_speeds > 0), is_steady
+
+
 def find_stuck_speeds(
     readings: Mapping[Quantity, Ring],
     rows: range,
@@ -135,12 +150,13 @@ def find_stuck_speeds(
     which most speeds have never varied states nominal ones. A stuck run counts as an earlier one
     only if the previous stuck one had the same speed, at which the sensor may rest.
     """
-    speeds = readings["speed"].read_rows(rows).astype(np.float32)
+    speeds = readings["speed"].read_floats(rows)
     is_present = (speeds > 0) & ~find_empty_intervals(readings, rows)
     filled = fill_forward(speeds, is_present, faults.last_speeds)
     is_start = is_present & (speeds != filled[:-1])
-    lengths = sum_runs(is_present.astype(np.int64), is_start, faults.speed_run_lengths)
-    ended_lengths = np.concatenate([faults.speed_run_lengths[None], lengths[:-1]]) * is_start
+    lengths = sum_runs(is_present, is_start, faults.speed_run_lengths)
+    ended_lengths = np.concatenate([faults.speed_run_lengths[None], lengths[:-1]], dtype=np.int32)
+    ended_lengths *= is_start
     is_long = is_present & (lengths > count_stuck_rows(interval_s))
     is_long &= speeds >= (1 - MAX_CONSTANT_DEVIATION) * free_speeds
     is_dense = np.zeros_like(is_long)
@@ -156,12 +172,12 @@ def find_stuck_speeds(
         if is_stuck_end.any():
             stuck_speeds = fill_forward(filled[:-1], is_stuck_end, faults.last_stuck_speeds)
             learned_lengths[is_stuck_end & (filled[:-1] != stuck_speeds[:-1])] = 1
+        learned_lengths[0] = np.maximum(learned_lengths[0], faults.max_speed_run_lengths)
         max_lengths = accumulate_rows(np.maximum, learned_lengths)
-        np.maximum(max_lengths, faults.max_speed_run_lengths, out=max_lengths)
         if not is_long.any():
             break
         has_varied = max_lengths > 0
-        is_measured = 2 * has_varied.sum(axis=1) > (lengths > 0).sum(axis=1)
+        is_measured = 2 * count_columns(has_varied) > count_columns(lengths > 0)
         is_refuted = is_dense | (has_varied & (lengths > MAX_RUN_FACTOR * max_lengths))
         is_refuted |= (has_varied | is_measured[:, None]) & (lengths > DAY_S // interval_s)
         found = extend_faults(is_proven | (is_long & is_refuted), ~is_start, faults.is_speed_stuck)
@@ -171,8 +187,8 @@ def find_stuck_speeds(
     return is_stuck, faults._replace(
         is_speed_stuck=is_stuck[-1].copy(),
         last_speeds=filled[-1].copy(),
-        speed_run_lengths=lengths[-1].copy(),
-        max_speed_run_lengths=max_lengths[-1].copy(),
+        speed_run_lengths=lengths[-1].astype(np.int64),
+        max_speed_run_lengths=max_lengths[-1].astype(np.int64),
         last_stuck_speeds=stuck_speeds[-1].copy(),
     )
 

@@ -4,6 +4,9 @@ from collections.abc import Mapping
 
 import numpy as np
 
+from splitcast.compiler.row_loops import (
+    select_values,
+)
 from splitcast.history.ring import Ring
 from splitcast.history.screening.causes import Cause, Causes
 from splitcast.history.screening.reliability.doubts import Doubts
@@ -11,12 +14,15 @@ from splitcast.history.screening.reliability.features import Bins, describe_bins
 from splitcast.history.screening.reliability.groups import GROUP_LENGTH
 from splitcast.history.screening.reliability.judge import begin_day, judge_bins
 from splitcast.history.screening.reliability.profile import Profile
-from splitcast.schema.arrays import Integers, average_present, mask_values
+from splitcast.schema.arrays import (
+    Integers,
+    average_present,
+)
 from splitcast.schema.quantities import Quantity
 from splitcast.schema.time_grid import DAY_S, HOUR_S, TimeGrid
 
 JUDGED_TARGETS = ("flow", "speed")  # the pretraining data has too few occupancies
-CHUNK_SIZE = 4096  # bins times detectors that are judged at once, so that they stay in the cache
+CHUNK_SIZE = 16384  # bins times detectors that are judged at once, so that they stay in the cache
 
 
 class ReliabilityChecker:
@@ -57,10 +63,10 @@ class ReliabilityChecker:
         causes = cause_ring.read_rows(rows)
         quantities: list[Quantity] = [self._target, "flow" if is_speed else "speed", "occupancy"]
         means = np.full((len(numbers), len(quantities), causes.shape[1]), np.nan, np.float32)
-        is_masked = (causes != np.uint8(Cause.NONE)) & (causes != np.uint8(Cause.IMPROBABLE))
+        is_used = (causes == Cause.NONE) | (causes == Cause.IMPROBABLE)
         for index, quantity in enumerate(quantities):
             if ring := self._readings.get(quantity):
-                values = mask_values(ring.read_rows(rows).astype(np.float32, copy=False), is_masked)
+                values = select_values(is_used, ring.read_floats(rows))
                 by_bin = values.reshape(len(numbers), grid.rows_per_bin, -1)
                 means[:, index] = average_present(by_bin.swapaxes(0, 1))
         fractional_hours = (numbers + 0.5) * grid.bin_s % DAY_S / HOUR_S

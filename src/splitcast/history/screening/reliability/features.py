@@ -9,11 +9,14 @@ from typing import NamedTuple
 
 import numpy as np
 
+from splitcast.compiler.row_loops import (
+    fill_forward,
+)
 from splitcast.compiler.shared_functions import compile_function
 from splitcast.history.screening.reliability.groups import run_groups
 from splitcast.history.screening.reliability.network import FEATURE_COUNT, run_recurrence
 from splitcast.history.screening.reliability.profile import PEER_COUNT, Hours, Profile
-from splitcast.schema.arrays import Booleans, Floats, compute_quantiles, fill_forward
+from splitcast.schema.arrays import Booleans, Floats, compute_quantiles
 from splitcast.schema.time_grid import DAY_S, HOUR_S, LABEL_S
 
 # Seven series have a moving average over each of these durations. The first is the previous value.

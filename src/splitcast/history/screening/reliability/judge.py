@@ -8,12 +8,16 @@ detour. journal/reading-reliability.md has the measurements of the constants.
 
 import numpy as np
 
+from splitcast.compiler.row_loops import (
+    accumulate_rows,
+    fill_forward,
+)
 from splitcast.compiler.shared_functions import compile_function
 from splitcast.history.screening.reliability import network
 from splitcast.history.screening.reliability.doubts import EARLIER_DAYS, TODAY, YESTERDAY, Doubts
 from splitcast.history.screening.reliability.features import Description
 from splitcast.history.screening.reliability.groups import run_groups
-from splitcast.schema.arrays import Booleans, Floats, Integers, fill_forward
+from splitcast.schema.arrays import Booleans, Floats, Integers
 from splitcast.schema.time_grid import DAY_S
 
 DOUBT_LOGIT = 2.0  # above which a bin is doubted; a probability of 88%
@@ -68,10 +72,10 @@ def judge_bins(
     is_suspect = is_doubted | is_likely & ((mask_logits > 0) | description.is_distant)
 
     steps = np.where(is_likely, is_suspect, -TRUST_WEIGHT * is_judged)
-    evidence = doubts.evidence + steps.cumsum(axis=0)
-    evidence -= np.minimum(np.minimum.accumulate(evidence), 0)
+    evidence = doubts.evidence + accumulate_rows(np.add, steps)
+    evidence -= np.minimum(-accumulate_rows(np.maximum, -evidence), 0)
     is_onset = is_suspect & (np.concatenate([doubts.evidence[None], evidence[:-1]]) == 0)
-    onset_times = np.maximum.accumulate(is_onset * start_times[:, None])
+    onset_times = accumulate_rows(np.maximum, is_onset * start_times[:, None])
     np.maximum(onset_times, doubts.start_times, out=onset_times)
     is_recent = start_times[:, None] - onset_times < MAX_MASKED_S
     is_masked = is_suspect & is_recent & ~description.is_recurring

@@ -5,7 +5,13 @@ from typing import NamedTuple
 import numpy as np
 
 from splitcast.history.screening.reference import HOURS, Statistics
-from splitcast.schema.arrays import Booleans, Floats, Integers, compute_quantiles, replace_nan
+from splitcast.schema.arrays import (
+    Booleans,
+    Floats,
+    Integers,
+    compute_quantiles,
+    replace_nan,
+)
 
 MIN_DAY_COUNT = 3  # with readings at an hour, before the readings of that hour are judged
 PEER_COUNT = 5
@@ -93,5 +99,8 @@ def _select_peers(deviations: Floats, nearby: Integers) -> tuple[Integers, Float
     correlations[columns, nearby] += NEARBY_BONUS
     correlations[:, width:] = 1e-3  # a detector without any correlation is no peer
     correlations[columns, columns] = 0
-    peers = np.argsort(-correlations, axis=1, kind="stable")[:, :PEER_COUNT]
+    remaining, peers = correlations.copy(), np.empty((width, PEER_COUNT), np.int64)
+    for rank in range(PEER_COUNT):  # of equal correlations, the first column is selected
+        peers[:, rank] = remaining.argmax(axis=1)
+        remaining[columns[:, 0], peers[:, rank]] = -np.inf
     return np.minimum(peers, width).T, correlations[columns, peers].T
