@@ -1,19 +1,16 @@
-"""The open bugs of pulled sources, which docs/known-issues.md lists."""
+"""Inputs of pulled sources that are ambiguous unless more than one input is considered."""
 
 import pytest
 
+from splitcast.sources import mqtt_digests
 from tests.sources.test_directory_and_mqtt_sources import format_csv, read_all_files, write_file
-from tests.sources.test_http_source import create_mapping
-from tests.sources.test_pages import pull_csv_pages
+from tests.sources.test_http_source import create_mapping, list_codes
 from tests.sources.test_split_lanes import format_lanes
 from tests.support.feed_servers import format_reply, needs_mosquitto, run_broker, run_feed_server
 from tests.support.readings import START
 
 
 @needs_mosquitto
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="PS25: a retained message has no known age"
-)
 def test_retained_revision_is_stored_after_the_broker_has_lost_the_session(site, tmp_path):
     with run_broker(tmp_path) as broker:
         site.start_source(mqtt=broker.url)
@@ -27,9 +24,36 @@ def test_retained_revision_is_stored_after_the_broker_has_lost_the_session(site,
     assert site.get_flows()[0, "a"] == 11
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="KJ19: the lanes are counted in one input"
-)
+@needs_mosquitto
+@pytest.mark.parametrize("loss", ["none", "limit", "upgrade", "restore"])
+def test_superseded_retained_message_stays_a_repetition(site, tmp_path, monkeypatch, loss):
+    if loss == "limit":
+        monkeypatch.setattr(mqtt_digests, "MAX_DIGEST_COUNT", 1)
+        monkeypatch.setattr(mqtt_digests, "FULL_BATCH_DIGEST_COUNT", 1)
+    with run_broker(tmp_path) as broker, monkeypatch.context() as patch:
+        if loss == "upgrade":
+            patch.setattr(mqtt_digests.ReceivedDigests, "save_digests", lambda *_: None)
+        site.start_source(mqtt=broker.url)
+        site.run_poll()
+        broker.publish_messages(format_csv(1, 2))
+        site.wait_for_flows({(2, "a"): 1})
+        image = site.copy_store()
+        for flow in (10, 11):
+            broker.publish_messages(format_csv(flow), retain=flow == 10)
+            site.wait_for_flows({(0, "a"): flow})
+        if loss == "restore":
+            backup = site.copy_store()
+            site.replace_store(image)
+            site.restore_store(backup)
+        patch.undo()
+        for minute in (3, 4):
+            site.start_source(mqtt=broker.url)
+            site.run_poll()
+            broker.publish_messages(format_csv(1, minute))
+            site.wait_for_flows({(minute, "a"): 1})
+    assert site.get_flows()[0, "a"] == 11
+
+
 def test_reply_that_omits_a_lane_gives_no_partial_sum(site):
     replies = iter([format_lanes([0, 1]), format_lanes([0], 1)])
     with run_feed_server(lambda _: format_reply(next(replies))) as feed:
@@ -39,9 +63,16 @@ def test_reply_that_omits_a_lane_gives_no_partial_sum(site):
     assert site.get_flows() == {(0, "a"): 3}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="PS28: the time of a file's first read is not kept"
-)
+def test_lanes_are_remembered_across_a_restart_until_one_is_absent_for_an_hour(site):
+    inputs = [([0, 1], 10), ([0], 11), ([0], 70), ([0], 71), ([0, 1], 72), ([0], 5), ([1], 73)]
+    replies = (format_lanes(*item) for item in inputs)
+    with run_feed_server(lambda _: format_reply(next(replies))) as feed:
+        for _ in inputs:
+            site.start_source(create_mapping(lane="lane", lane_count="all"), url=feed.url)
+            site.run_poll()
+    assert site.get_flows() == {(10, "a"): 3, (71, "a"): 1, (72, "a"): 3, (5, "a"): 1}
+
+
 def test_restart_does_not_store_the_zeros_that_filled_a_file(site, tmp_path, wall_clock):
     (directory := tmp_path / "in").mkdir()
     write_file(directory, "day.csv", format_csv(5) + f"{START + 60},a,0\n{START + 300},a,0\n", -59)
@@ -51,8 +82,40 @@ def test_restart_does_not_store_the_zeros_that_filled_a_file(site, tmp_path, wal
     assert site.get_flows() == {(0, "a"): 5}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="QE13: an end text looks like an error text"
+@pytest.mark.parametrize("placeholder", ["page", "offset"])
+@pytest.mark.parametrize(
+    ("page_count", "is_failing", "codes"),
+    [
+        (1, lambda index, request_count: False, []),
+        (3, lambda index, request_count: False, []),
+        (3, lambda index, request_count: index == 1, ["source_malformed"]),
+        (3, lambda index, request_count: index == 2, ["source_malformed"]),
+        (3, lambda index, request_count: request_count > 1, ["source_malformed"]),
+        (3, lambda index, request_count: request_count in (2, 3), ["source_malformed"]),
+    ],
 )
-def test_text_after_the_only_csv_page_ends_the_pages(site):
-    assert pull_csv_pages(site, [2], "No records found\n") == []
+def test_text_ends_the_csv_pages_unless_it_is_an_error(
+    site, placeholder, page_count, is_failing, codes
+):
+    def answer_request(request):
+        index = int(request.path[2:]) - (placeholder == "page")
+        if is_failing(index, len(feed.requests)):
+            return format_reply("Database timeout\n")
+        page = f"id,t,n\na,{START + 60 * index},5\n"
+        return format_reply(page if index < page_count else f"No records found on page {index}\n")
+
+    with run_feed_server(answer_request) as feed:
+        mapping = create_mapping(format="csv", records="@")
+        site.start_source(mapping, url=feed.url + "/?{{" + placeholder + "}}")
+        assert list_codes(site.run_poll()) == codes
+    assert len(site.get_flows()) == (0 if codes else page_count)
+
+
+def test_text_that_differs_from_the_usual_last_page_is_an_error(site):
+    pages = [f"id,t,n\na,{START},5\n", "No records found\n"]
+    with run_feed_server(lambda x: format_reply(pages[x.path != "/?1"])) as feed:
+        site.start_source(create_mapping(format="csv", records="@"), url=feed.url + "/?{{page}}")
+        assert not (site.run_poll().errors or site.run_poll().errors)
+        assert len(feed.requests) == 5 + 2
+        pages[1] = "Database timeout\n"
+        assert list_codes(site.run_poll()) == ["source_malformed"]

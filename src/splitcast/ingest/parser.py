@@ -206,7 +206,9 @@ class ReadingsParser:
                 )
             samples = duplicates.merge_samples(samples)
             if lanes and len(samples):
-                samples, rejected_count = lanes.sum_lanes(samples, unchecked_keys, result.findings)
+                samples, rejected_count = lanes.sum_lanes(
+                    samples, unchecked_keys, result.findings, context.lane_history
+                )
                 result.accepted_count -= rejected_count
             if len(samples):
                 self._add_blocks(result, samples, bool(returns_parts))

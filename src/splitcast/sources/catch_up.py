@@ -27,6 +27,8 @@ PIECE_DURATION_S = 1.0  # of the requests whose pages are stored together
 MAX_PIECE_BYTES = 16_000_000  # unless one page is larger
 MAX_REPLY_PAGE_COUNT = 1_000_000
 MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 2.0, 600.0
+# An empty body may be an error, so it ends a window only if it still comes after this time.
+EMPTY_BODY_DURATION_S, EMPTY_BODY_RETRY_DELAY_S = 600.0, 60.0
 
 
 class CatchUp:
@@ -43,6 +45,8 @@ class CatchUp:
         self._pieces: Generator[Poll, None, None] | None = None  # of the current window
         self._retry_delay_s, self._retry_time = MIN_RETRY_DELAY_S, 0.0
         self._error: SourceError | None = None
+        # By window: the monotonic time of its first empty body, and the progress's timestamp then
+        self._empty_windows: dict[tuple[int, int], tuple[float, int]] = {}
 
     def close(self) -> None:
         if self._pieces:
@@ -107,7 +111,9 @@ class CatchUp:
                     piece_count, newest = piece_count + 1, max(newest, poll.find_newest_timestamp())
                     self._save_progress(poll, self.progress)
                     yield poll
-            if start < newest < end - self._interval_s:  # the feed may limit the rows of a reply
+            if fetcher.is_end_uncertain and not self._confirm_empty_body(start, end):
+                failed = [(start, end)]
+            elif start < newest < end - self._interval_s:  # the feed may limit the rows of a reply
                 remaining.insert(0, (newest, end))
             elif piece_count == 1 and time.monotonic() - start_time < PIECE_DURATION_S:
                 self._window_s = max(min(2 * self._window_s, DAY_S), self._window_s)
@@ -117,7 +123,23 @@ class CatchUp:
             failed = [(start, end)]  # it goes last, so that it holds up no other window
         poll, gaps = Poll(has_backlog=True), (*remaining, *self.progress.gaps[1:], *failed)
         self._save_progress(poll, replace(self.progress, gaps=gaps))
+        if not gaps:
+            self._empty_windows.clear()
         yield poll
+
+    def _confirm_empty_body(self, start: int, end: int) -> bool:
+        """Return whether the window has kept its empty body while the feed sent new readings."""
+        now, timestamp = time.monotonic(), self.progress.timestamp
+        windows = self._empty_windows.items()
+        if not (first := next((x for key, x in windows if key[0] <= start <= end <= key[1]), None)):
+            self._empty_windows[start, end] = now, timestamp
+            return False
+        if now - first[0] >= EMPTY_BODY_DURATION_S and timestamp > first[1]:
+            return True
+        self._retry_time = now + min(
+            max(now - first[0], MIN_RETRY_DELAY_S), EMPTY_BODY_RETRY_DELAY_S
+        )
+        return False
 
     def _observe_failure(self, error: SourceError, is_bounded: bool) -> None:
         self._error = error

@@ -20,6 +20,15 @@ class FileVersion(NamedTuple):
     size: int
     change_time: int
 
+    def get_write_time(self, now: float) -> float:
+        """Return a Unix time at which the file already had its content.
+
+        An uploader can set the modification time, so that alone counts only if the clock has gone
+        back since the change time.
+        """
+        change_time = self.change_time if self.change_time <= now * 1e9 else 0
+        return max(self.modification_time, change_time) / 1e9
+
 
 class DirectoryIndex:
     """Most scans of a large directory only list its names. A full one reads each file's status."""

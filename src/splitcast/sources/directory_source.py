@@ -15,9 +15,11 @@ from splitcast.sources.directory_index import (
     format_file_name,
     identify_file,
 )
-from splitcast.sources.documents import DocumentReader, Wait
+from splitcast.sources.documents import DocumentReader
+from splitcast.sources.held_documents import MAX_DOCUMENT_BYTES
 from splitcast.sources.polls import Poll, Polls, SourceError
 from splitcast.sources.table_refresh import TableRefresher
+from splitcast.sources.waiting_files import WaitingFiles
 from splitcast.storage.readings.source_state import SavedSource
 
 DEFAULT_PERIOD_S = 1.0
@@ -28,6 +30,7 @@ LIVE_SPAN_NS = 120 * 10**9  # before the newest file of a scan
 MAX_ORDERED_BACKLOG_S = 10.0
 WRITE_DURATION_S = 0.02  # an estimate for one file
 BEHIND_AFTER_S = 60.0
+MAX_HELD_FILE_BYTES = 10 * MAX_DOCUMENT_BYTES  # before compression
 
 
 class _Priority(IntEnum):
@@ -49,7 +52,7 @@ class DirectoryPuller:
         self._read_duration_s = WRITE_DURATION_S  # of the last readable file
         self._uninspected: list[FileVersion] = []  # which may be site tables
         self._released_files: set[FileVersion] = set()  # which are queued after their zeros waited
-        self._waits: dict[FileVersion, Wait] = {}
+        self._waiting, self._start_time = WaitingFiles(reader, saved), time.time()
         # By code, and then by file in the order of their monotonic retry times
         self._failures: defaultdict[str, dict[FileVersion, tuple[float, SourceError]]] = (
             defaultdict(dict)
@@ -63,7 +66,8 @@ class DirectoryPuller:
                 self._queue_files(*self._index.scan_directory())
             except SourceError as error:
                 delay_s = min(RETRY_PERIOD_S, 5 * period_s)
-                yield Poll(errors=[error], idle_s=delay_s)
+                yield from self._iterate_held_polls()
+                yield Poll(errors=[*self._waiting.list_errors(), error], idle_s=delay_s)
                 time.sleep(delay_s)
                 continue
             delay_s = max(period_s, self._index.min_period_s)
@@ -76,19 +80,28 @@ class DirectoryPuller:
                     yield self._read_file(file)
                     if time.monotonic() >= deadline:
                         break
+            yield from self._iterate_held_polls()
             self._queue_retries()
             if not self._queue or self._queue[0][0] == _Priority.REPETITION:
                 self._caught_up_time = time.monotonic()
             idle_s = 0 if self._queue else max(deadline - time.monotonic(), 0)
             has_backlog = bool(self._queue) or self._index.is_settling
-            yield Poll(errors=self._list_errors(), has_backlog=has_backlog, idle_s=idle_s)
+            poll = Poll(errors=self._list_errors(), has_backlog=has_backlog, idle_s=idle_s)
+            if not has_backlog:
+                self._waiting.save_change_time(poll, self._index.source_times)
+            yield poll
             if not self._queue:
                 time.sleep(max(deadline - time.monotonic(), 0))
                 self._caught_up_time = time.monotonic()
 
+    def _iterate_held_polls(self) -> Polls:
+        for poll in self._waiting.iterate_retries():
+            poll.errors = self._list_errors()
+            yield poll
+
     def _queue_files(self, files: list[FileVersion], removed: list[FileVersion]) -> None:
         for file in removed:
-            self._forget_file(file)
+            self._forget_file(file, is_deleted=True)
         self._scan_count += 1
         newest_time = max((file.modification_time for file in files), default=0)
         new_count = sum(self._index.source_times[file] >= self._stored_time for file in files)
@@ -108,15 +121,13 @@ class DirectoryPuller:
 
     def _queue_retries(self) -> None:
         """Queue the files whose wait is over, and those whose failure is to be checked again."""
-        if self._uninspected and any(x.needs_table() for x in self._waits.values()):
+        if self._uninspected and self._waiting.needs_table():
             while self._uninspected:
                 self._load_site_table(self._uninspected.pop())
-        for file, wait in list(self._waits.items()):
-            if self._reader.has_wait_ended(wait):
-                del self._waits[file]
-                if wait.has_only_zeros():
-                    self._released_files.add(file)
-                heapq.heappush(self._queue, (_Priority.BACKLOG, 0, file.modification_time, file))
+        for file, wait in self._waiting.take_due_files():
+            if wait.has_only_zeros():
+                self._released_files.add(file)
+            heapq.heappush(self._queue, (_Priority.BACKLOG, 0, file.modification_time, file))
         if self._queue:
             return
         now = time.monotonic()
@@ -146,13 +157,17 @@ class DirectoryPuller:
         poll = Poll(source_time=source_time, records_repetitions=True, has_backlog=True)
         is_retry = file in self._released_files
         self._forget_file(file)
-        start_cpu_s = time.process_time()
+        reader, start_cpu_s, is_padded = self._reader, time.process_time(), False
         try:
             with (self._directory / file.name).open("rb") as stream:
-                document, _ = self._reader.open_document(stream, name)
-                results = self._reader.parse_documents([document], name, source_time)
-            # Otherwise a later scan finds the new version.
-            if identify_file(file.name, (self._directory / file.name).stat()) == file:
+                document, _ = reader.open_document(stream, name)
+                if (write_time := file.get_write_time(time.time())) < self._start_time:
+                    results, is_padded = reader.parse_earlier_file(
+                        document, name, source_time, write_time
+                    )
+                else:
+                    results = reader.parse_documents([document], name, source_time)
+            if self._is_current(file):  # otherwise a later scan finds the new version
                 poll.results = results
                 self._read_duration_s = WRITE_DURATION_S + time.process_time() - start_cpu_s
         except OSError as error:  # if the file was removed, the next scan ends this failure
@@ -161,10 +176,24 @@ class DirectoryPuller:
             )
         except SourceError as error:
             self._record_failure(file, error)
-        if wait := self._reader.find_wait(poll.results, is_retry):
-            self._waits[file] = wait
+        wait = reader.find_wait(poll.results, is_retry)
+        if wait and is_padded:
+            wait = wait.omit_future_rows()
+        if wait:
+            self._waiting.add_file(file, poll, wait, lambda: self._read_content(file))
         poll.errors = self._list_errors()
         return poll
+
+    def _is_current(self, file: FileVersion) -> bool:
+        return identify_file(file.name, (self._directory / file.name).stat()) == file
+
+    def _read_content(self, file: FileVersion) -> bytes | None:
+        """Return None if `file` is too large to hold, or no longer has that version."""
+        with suppress(OSError):
+            if file.size <= MAX_HELD_FILE_BYTES:
+                content = (self._directory / file.name).read_bytes()
+                return content if self._is_current(file) else None
+        return None
 
     def _record_failure(
         self, file: FileVersion, error: SourceError, is_absent: bool = False
@@ -173,8 +202,8 @@ class DirectoryPuller:
         delay_s = max(RETRY_PERIOD_S, len(failures) / MAX_RETRIES_PER_S)
         failures[file] = time.monotonic() + delay_s, error
 
-    def _forget_file(self, file: FileVersion) -> None:
-        self._waits.pop(file, None)
+    def _forget_file(self, file: FileVersion, is_deleted: bool = False) -> None:
+        self._waiting.remove_file(file, is_deleted)
         self._released_files.discard(file)
         for failures in self._failures.values():
             failures.pop(file, None)
@@ -185,13 +214,7 @@ class DirectoryPuller:
         for code, failures in self._failures.items():
             if code and failures:
                 errors.append(next(reversed(failures.values()))[1])
-        if self._waits:
-            file, wait = next(reversed(self._waits.items()))
-            message = (
-                f"rows of {len(self._waits):,} files wait, such as those of "
-                f"{format_file_name(file.name)} for {wait.describe_cause()}"
-            )
-            errors.append(SourceError("source_waiting", message))
+        errors += self._waiting.list_errors()
         if time.monotonic() - self._caught_up_time > BEHIND_AFTER_S:
             errors.append(SourceError("source_behind", "new files are yet to be read"))
         return errors

@@ -28,6 +28,7 @@ from splitcast.ingest.samples.source import find_options
 from splitcast.ingest.samples.timestamps import format_timestamp
 from splitcast.sources.messages import SourceTask
 from splitcast.sources.polls import ORDINARY_CAUSES, SourceError
+from splitcast.sources.saved_lanes import SavedLanes
 from splitcast.sources.site_tables import KnownSites
 
 MAX_CELL_COUNT = 100_000_000
@@ -43,6 +44,7 @@ class PageSummary(NamedTuple):
     has_record_list: bool | None
     is_empty: bool  # it has no records, and not merely none that pass a filter
     is_data: bool  # it has a record with a detector, or an empty list of records
+    is_blank: bool  # its body is empty, or only white space
 
 
 class Wait(NamedTuple):
@@ -61,6 +63,9 @@ class Wait(NamedTuple):
     def needs_table(self) -> bool:
         return self.table_change_count is not None
 
+    def omit_future_rows(self) -> "Wait | None":
+        return Wait(math.inf, self.table_change_count) if self.needs_table() else None
+
     def describe_cause(self) -> str:
         if self.needs_table():
             return "a DATEX II site table that describes them"
@@ -77,9 +82,11 @@ class DocumentReader:
         assert task.source.pull
         self.task, self.settings = task, task.source.pull
         self.max_size = self.settings.max_megabytes * 1_000_000
-        self.sites = KnownSites(documents)
+        self.sites, self.lanes = KnownSites(documents), SavedLanes(task, documents)
         self.needs_table = False  # set by a record that does not fit the table
         self.page_names: set[str] = set()  # the names of the pages that were no error pages
+        # The text of the last page that has ended a reply's pages, and its monotonic time
+        self.end_page: tuple[bytes | None, float] = None, -math.inf
 
     @property
     def has_mapping(self) -> bool:
@@ -98,12 +105,10 @@ class DocumentReader:
         A row of an unknown detector is finished, since the source restarts with a new detector.
         With `is_retry`, the accepted rows may be earlier ones of the zeros that have waited.
         """
-        now, valid_time = time.time(), math.inf
+        valid_time = math.inf
         for item in results:
             follows_readings = item.accepted_count > 0 and not is_retry
-            valid_time = min(
-                valid_time, item.findings.future_rows.get_valid_time(follows_readings, now)
-            )
+            valid_time = min(valid_time, item.findings.future_rows.get_valid_time(follows_readings))
         has_traffic = any(item.findings.future_rows.has_traffic for item in results)
         if any(item.findings.unmatched_records for item in results):
             self.needs_table = True
@@ -155,12 +160,19 @@ class DocumentReader:
         return parser.site_table, is_only_table
 
     def parse_documents(
-        self, pages: Sequence[IO[bytes]], name: str, source_time: int | None = None
+        self,
+        pages: Sequence[IO[bytes]],
+        name: str,
+        source_time: int | None = None,
+        max_start: float = math.inf,
     ) -> list[ParsedReadings]:
-        """With a mapping, `pages` are one input. `source_time` is that of a site table in them."""
+        """With a mapping, `pages` are one input. `source_time` is that of a site table in them.
+
+        A row that starts after the Unix time `max_start` counts as future.
+        """
         if self.has_mapping:
             with _name_errors(name):
-                return [self._create_parser(pages[0]).parse_pages(pages, name)]
+                return [self._create_parser(pages[0], max_start).parse_pages(pages, name)]
         if len(pages) > 1 and self.task.source.lane_column:
             raise _build_lane_column_error(name)
         results = []
@@ -171,12 +183,29 @@ class DocumentReader:
             if table:
                 self.sites.merge_table(table, source_time)
             if not is_only_table:
-                parser = self._create_parser(stream)
+                parser = self._create_parser(stream, max_start)
                 parser.site_table = self.sites.table | table if table else self.sites.table
                 with _name_errors(name):
                     results.append(parser.parse_stream(stream, name))
                     parser.sum_remaining_parts()
         return results
+
+    def parse_earlier_file(
+        self, stream: IO[bytes], name: str, source_time: int, write_time: float
+    ) -> tuple[list[ParsedReadings], bool]:
+        """Parse a file without the zeros that filled its rest at the Unix time `write_time`.
+
+        Also return whether it has such zeros, and no other row in the future.
+        """
+        results = self.parse_documents([stream], name, source_time, write_time)
+        if not any("future" in item.rejection_counts for item in results):
+            return results, False
+        (result,) = results
+        max_start = result.findings.future_rows.find_padding_start(result.accepted_count > 0)
+        if max_start != write_time:
+            stream.seek(0)
+            results = self.parse_documents([stream], name, source_time, max_start)
+        return results, max_start <= time.time()
 
     def parse_independent_documents(self, contents: list[bytes]) -> ParsedReadings | None:
         """Parse small documents as one input, which is much faster than one at a time.
@@ -219,22 +248,29 @@ class DocumentReader:
                 if record is not None and not has_detector:
                     has_detector = all(format_value(get_id(record)) for get_id in get_ids)
         stream.seek(0)
+        is_blank = not (has_record or stream.read(HEAD_SIZE).strip())
+        stream.seek(0)
         count = reader.outer_record_count
         is_empty = not (count or reader.has_filter)
         is_data = has_detector or (not has_record and bool(count or reader.has_record_list))
+        names, has_record_list = reader.names, reader.has_record_list
         return PageSummary(
-            count, reader.next_page, reader.names, reader.has_record_list, is_empty, is_data
+            count, reader.next_page, names, has_record_list, is_empty, is_data, is_blank
         )
 
-    def _create_parser(self, stream: IO[bytes]) -> ReadingsParser:
+    def _create_parser(self, stream: IO[bytes], max_start: float = math.inf) -> ReadingsParser:
         """A workbook cannot be posted, so it is read like a file."""
         is_workbook = _peek_signature(stream) in WORKBOOK_SIGNATURES
-        return self._create_limited_parser(None if is_workbook else MAX_CELL_COUNT)
+        return self._create_limited_parser(None if is_workbook else MAX_CELL_COUNT, max_start)
 
-    def _create_limited_parser(self, max_cell_count: int | None) -> ReadingsParser:
+    def _create_limited_parser(
+        self, max_cell_count: int | None, max_start: float = math.inf
+    ) -> ReadingsParser:
         source, configuration = self.task.source, self.task.configuration
         parser = create_site_parser(source, configuration, time.time(), max_cell_count)
-        parser.context = replace(parser.context, is_pulled=True)
+        parser.context = replace(
+            parser.context, is_pulled=True, max_start=max_start, lane_history=self.lanes.history
+        )
         parser.has_store = True
         return parser
 

@@ -2,7 +2,9 @@
 
 import gzip
 import io
+import math
 import time
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -25,6 +27,7 @@ HELD = "a waiting document"
 class _SavedDocument(Struct, frozen=True, array_like=True):
     source_time: int
     content: bytes  # gzipped
+    max_start: float = math.inf  # of its rows; later ones only fill the rest of a file
 
 
 @dataclass
@@ -51,34 +54,58 @@ class HeldDocuments:
         }
         self._byte_count = sum(len(item.content) for item in saved.values())
         self._dropped_count, self._report_end_time = 0, 0.0
+        self._copied_names = Counter[str]()  # of entries whose rows a file still has
 
     def __len__(self) -> int:
         return len(self._entries)
 
-    def hold_document(self, poll: Poll, wait: Wait, content: bytes | None = None) -> None:
-        """Add what waits to `poll`. `content` is the whole input, which future rows need."""
+    def hold_document(
+        self, poll: Poll, wait: Wait, content: bytes | None = None, is_copy: bool = False
+    ) -> str | None:
+        """Add what waits to `poll`, and return its name. Future rows need the whole `content`.
+
+        With `is_copy`, a file has the rows too, so they count as dropped only in `release_copy`.
+        """
         if content is None or not wait.has_future_rows():
             if not (
                 records := [x for item in poll.results for x in item.findings.unmatched_records]
             ):
-                return
+                return None
             content = b"".join([b"<records>", *records, b"</records>"])
         if not content.startswith(GZIP_SIGNATURE):
             content = gzip.compress(content, 1, mtime=0)
         if len(content) > MAX_DOCUMENT_BYTES:
-            self._count_drop()
-            return
+            if not is_copy:
+                self.count_drop()
+            return None
         name = NAME_PREFIX + xxhash.xxh3_128_hexdigest(content)
+        if is_copy:
+            self._copied_names[name] += 1
         if (entry := self._entries.get(name)) and entry.document.source_time >= poll.source_time:
             entry.wait = wait
-            return
+            return name
         self._remove_entry(name)
-        document = _SavedDocument(poll.source_time, content)
+        future_rows = [x.findings.future_rows for x in poll.results if is_copy]
+        padding_starts = (x.find_padding_start(True) for x in future_rows if x.has_traffic)
+        document = _SavedDocument(poll.source_time, content, max(padding_starts, default=math.inf))
         self._entries[name] = _Entry(document, wait, time.monotonic() + MAX_HOLD_S)
         self._byte_count += len(content)
         poll.documents[name] = msgpack.encode(document)
         while len(self._entries) > MAX_DOCUMENT_COUNT or self._byte_count > MAX_TOTAL_BYTES:
             self._drop_entry(next(iter(self._entries)), poll)
+        return name
+
+    def release_copy(self, name: str) -> bool:
+        """Record that a file no longer has the rows of `name`. Return whether they are held."""
+        self._copied_names[name] -= 1
+        if self._copied_names[name] <= 0:
+            del self._copied_names[name]
+        return name in self._entries
+
+    def count_drop(self) -> None:
+        now = time.monotonic()
+        self._dropped_count = 1 + self._dropped_count * (now < self._report_end_time)
+        self._report_end_time = now + DROP_REPORT_DURATION_S
 
     def iterate_retries(self) -> Iterator[Poll]:
         """Yield the polls of some documents whose wait is over. Store each before the next."""
@@ -113,16 +140,18 @@ class HeldDocuments:
         return errors
 
     def _retry_entry(self, name: str, entry: _Entry, poll: Poll) -> None:
-        reader = self._reader
+        reader, max_start = self._reader, entry.document.max_start
+        is_padded = max_start <= time.time()
         try:
             document, _ = reader.open_document(io.BytesIO(entry.document.content), HELD)
-            poll.results = reader.parse_documents([document], HELD)
+            poll.results = reader.parse_documents([document], HELD, None, max_start)
         except SourceError:  # the source's options have changed
             self._drop_entry(name, poll)
             return
         poll.records_repetitions = True
         is_retry = entry.wait is None or entry.wait.has_only_zeros()
-        entry.wait = reader.find_wait(poll.results, is_retry)
+        wait = reader.find_wait(poll.results, is_retry)
+        entry.wait = wait.omit_future_rows() if wait and is_padded else wait
         if entry.wait is None:
             self._remove_entry(name)
             poll.deleted_names.append(name)
@@ -130,13 +159,9 @@ class HeldDocuments:
     def _drop_entry(self, name: str, poll: Poll) -> None:
         self._remove_entry(name)
         poll.deleted_names.append(name)
-        self._count_drop()
+        if name not in self._copied_names:
+            self.count_drop()
 
     def _remove_entry(self, name: str) -> None:
         if entry := self._entries.pop(name, None):
             self._byte_count -= len(entry.document.content)
-
-    def _count_drop(self) -> None:
-        now = time.monotonic()
-        self._dropped_count = 1 + self._dropped_count * (now < self._report_end_time)
-        self._report_end_time = now + DROP_REPORT_DURATION_S

@@ -2,9 +2,10 @@
 
 import asyncio
 import json
+import re
 import time
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from datetime import UTC, datetime
 from typing import IO, Any
 from urllib.parse import quote
@@ -22,6 +23,8 @@ from splitcast.sources.polls import SourceError
 MAX_PAGE_COUNT = 500  # of a poll; each is an open file
 MAX_EMPTY_PAGE_COUNT = 10  # in a row; some feeds link to a next page from every page
 TABLE_TIMEOUT_FACTOR = 5
+MAX_END_TEXT_BYTES = 4096
+MIN_END_TEXT_AGE_S = 600.0  # until then, a text other than the feed's last one is an error
 REPLY, TABLE = "the reply", "the site table"
 TOKEN_ENCODERS: dict[str, Callable[[str], str]] = {  # by a word of the body's Content-Type
     "json": lambda text: json.dumps(text)[1:-1],
@@ -64,6 +67,9 @@ class PageFetcher:
         self._empty_page_count, self._is_page_promised = 0, False
         self._last_record_count = self._max_record_count = 0  # of the earlier pages
         self.request_count, self.server_time = 0, 0.0
+        self.is_end_uncertain = False  # the last page is an empty body, which may be an error
+        self._has_end_text = False  # the last page is no document
+        self._deadline = 0.0  # of the current page, by time.perf_counter
         self.validators: Validators | None = None  # after `fetch_all_pages`
 
     @property
@@ -105,11 +111,10 @@ class PageFetcher:
     ) -> Download | None:
         """Return None for no content, which ends the pages. `timeout_s` is for the error."""
         assert self._url
-        request = Request(self._url, self._build_headers(), self._build_body(), self._name)
         self.request_count += 1
+        self._deadline = time.perf_counter() + remaining_s
         try:
-            coroutine = self._client.download_document(request, validators, files)
-            download = self._runner.run(asyncio.wait_for(coroutine, max(remaining_s, 1e-3)))
+            download = self._download_page(self._url, validators, files)
         except TimeoutError:
             message = f"{self._name} was not complete after {timeout_s:g} s"
             raise SourceError("source_timeout", message) from None
@@ -118,7 +123,15 @@ class PageFetcher:
             raise SourceError("source_failed", message) from None
         self.server_time = download.get_server_time() if download else 0
         self._url = self._find_next_url(download) if download else None
-        return download
+        return None if self._has_end_text else download
+
+    def _download_page(
+        self, url: httpx.URL, validators: Validators | None, files: ExitStack
+    ) -> Download | None:
+        request = Request(url, self._build_headers(), self._build_body(), self._name)
+        coroutine = self._client.download_document(request, validators, files)
+        remaining_s = max(self._deadline - time.perf_counter(), 1e-3)
+        return self._runner.run(asyncio.wait_for(coroutine, remaining_s))
 
     def _find_next_url(self, download: Download) -> httpx.URL | None:
         mapping, link = self._mapping, download.find_next_link()
@@ -135,7 +148,12 @@ class PageFetcher:
             summary = self._reader.summarize_page(download.content, self._name)
         next_page = summary.next_page if summary and summary.next_page != "false" else ""
         if summary:
-            self._check_page(summary, bool(next_page or link))
+            self._check_page(download, summary, bool(next_page or link))
+            is_end = self._has_end_text or not (summary.record_count or next_page or link)
+            if is_end and self.request_count > 1 and not self.is_end_uncertain:
+                self._reader.end_page = _read_text_without_numbers(download), time.monotonic()
+            if self._has_end_text:
+                return None
         if has_placeholder:
             record_count = summary.record_count if summary else 0
             self._values["page"] += 1
@@ -151,9 +169,9 @@ class PageFetcher:
         self._is_page_promised = True
         return self._client.resolve_link(download.response.url, link, self._build_body())
 
-    def _check_page(self, summary: PageSummary, has_next_page: bool) -> None:
+    def _check_page(self, download: Download, summary: PageSummary, has_next_page: bool) -> None:
         """Some servers send an error with the status 200. It must not count as the last page."""
-        reader = self._reader
+        reader, previous_count = self._reader, self._last_record_count
         # Without a promise of more, the page after a shorter one is beyond the end.
         is_beyond_end = (
             not self._is_page_promised and self._last_record_count < self._max_record_count
@@ -167,13 +185,55 @@ class PageFetcher:
         ):
             # JSON that has announced this page must give it a list, or at least nothing else.
             is_list_expected = self._is_page_promised and summary.has_record_list is False
+            is_ordinary = self.request_count > 1 and reader.end_page[0] == b""
+            self.is_end_uncertain = summary.is_blank and self._must_be_complete and not is_ordinary
             if not summary.names <= (set() if is_list_expected else reader.page_names):
+                if previous_count and self._is_end_text(download, previous_count):
+                    self._has_end_text = True
+                    return
                 message = (
                     f"page {self.request_count} of {self._name} lacks the mapping's records, and "
                     "may be an error page"
                 )
                 detail = f"{message}; it has {', '.join(sorted(summary.names)):.200}"
                 raise SourceError("source_malformed", message, detail)
+
+    def _is_end_text(self, download: Download, previous_count: int) -> bool:
+        """Tell a text such as "No records found" from an error. A new text takes three requests.
+
+        The next page must have that text too, the previous page of `previous_count` records must
+        still be readable, and this page must then have the text again.
+        """
+        if not (
+            self._mapping
+            and self._mapping.format == "csv"
+            and not self._mapping.next_page
+            and self._uses_placeholder("page", "offset")
+            and download.size <= MAX_END_TEXT_BYTES
+        ):
+            return False
+        text, values = _read_text_without_numbers(download), self._values
+        end_text, end_time = self._reader.end_page
+        min_age_s = max(MIN_END_TEXT_AGE_S, 10 * (self._settings.every or 0))
+        if time.monotonic() - end_time < min_age_s:
+            return text == end_text
+
+        def fetch_neighbor(distance: int) -> Download | None:
+            page, offset = values["page"] + distance, values["offset"] + distance * previous_count
+            self._values = values | {"page": page, "offset": offset}
+            try:
+                return self._download_page(self._build_url(self._url_template), None, files)
+            finally:
+                self._values = values
+
+        with suppress(SourceError, OSError), ExitStack() as files:
+            return bool(
+                _read_text_without_numbers(fetch_neighbor(1)) == text
+                and (previous := fetch_neighbor(-1))
+                and self._reader.summarize_page(previous.content, self._name).is_data
+                and _read_text_without_numbers(fetch_neighbor(0)) == text
+            )
+        return False
 
     def _uses_placeholder(self, *names: str) -> bool:
         return not (self._is_table or self._settings.list_placeholders().isdisjoint(names))
@@ -217,3 +277,12 @@ class PageFetcher:
             return str(timestamp * (1000 if time_format == "unix_ms" else 1))
         moment = datetime.fromtimestamp(timestamp, self._zone if time_format else UTC)
         return moment.strftime(time_format or "%Y-%m-%dT%H:%M:%SZ")
+
+
+def _read_text_without_numbers(download: Download | None) -> bytes | None:
+    """The text may have the page's number, or the time."""
+    if download is None:
+        return None
+    content = download.content.read(MAX_END_TEXT_BYTES)
+    download.content.seek(0)
+    return re.sub(rb"\d+", b"", content).strip()

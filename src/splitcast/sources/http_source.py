@@ -93,7 +93,8 @@ class UrlPuller:
         if pages:
             self._validator_expiry_time = time.monotonic() + max(MAX_VALIDATOR_AGE_S, 10 * every_s)
         if self._has_history:
-            self._catch_up.record_live_poll(poll, start)
+            may_lack_pages = fetcher.is_end_uncertain and fetcher.request_count > 1
+            self._catch_up.record_live_poll(poll, now if may_lack_pages else start)
         self._error, self._retry_delay_s, self._skips_backlog = None, MIN_RETRY_DELAY_S, False
         if content and wait and wait.valid_time <= fetcher.server_time:
             self._held.hold_document(poll, wait, content)

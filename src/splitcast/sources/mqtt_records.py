@@ -39,6 +39,11 @@ class Message(NamedTuple):
     packet_id: int  # 0 with QoS 0
     topic: str
     payload: bytes
+    is_retained: bool = False
+
+    def get_order_key(self) -> int | None:
+        """Consecutive messages with the same key can be stored at the source time of the last."""
+        return None if self.is_new else self.source_time
 
     def compute_digest(self) -> int:
         return xxhash.xxh3_64_intdigest(self.payload, xxhash.xxh3_64_intdigest(self.topic.encode()))

@@ -13,6 +13,7 @@ from paho.mqtt.client import MQTTMessage
 from splitcast.ingest.samples.report import ParsedReadings
 from splitcast.sources.documents import DocumentReader, Wait
 from splitcast.sources.held_documents import HeldDocuments
+from splitcast.sources.mqtt_digests import ReceivedDigests
 from splitcast.sources.mqtt_records import (
     IDENTITY_NAME,
     Message,
@@ -33,6 +34,7 @@ MAX_QUEUE_DELAY_S = 1.0  # after which queued messages are stored, although more
 MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.5, 30.0
 REPORT_DURATION_S = 900  # of an unreadable message
 BEHIND_AFTER_S = 30.0
+RESUMPTION_DURATION_S = 30.0  # after a connection, in which retained messages may yet arrive
 
 
 @dataclass
@@ -56,6 +58,10 @@ class MqttPuller:
         self._receipts, self._queue = Receipts(saved.documents), MessageQueue(saved.documents)
         self._identity = None if is_dry_run else find_session_identity(reader.task, saved.documents)
         self._saved_identity = saved.documents.get(IDENTITY_NAME)
+        identity = self._identity and msgpack.encode(self._identity)
+        self._digests = ReceivedDigests(saved, self._saved_identity not in (None, identity))
+        self._retained_time = UNORDERED  # the source time of new retained messages
+        self._resumption_end_time = 0.0
         self._failure: tuple[float, SourceError] | None = None  # with the end of its report
         self._window_size = 0  # of the largest batch
         # The monotonic times at which the broker and the queue last had no backlog
@@ -69,6 +75,10 @@ class MqttPuller:
             try:
                 self._table.refresh_table()
                 with closing(Subscription(self._reader.settings, self._identity)) as subscription:
+                    # The first connection gets retained messages of any age.
+                    if self._digests:
+                        self._retained_time = self._clock.create_source_time()
+                        self._resumption_end_time = time.monotonic() + RESUMPTION_DURATION_S
                     subscription.subscribe_topic()
                     while True:
                         yield from map(self._complete_poll, self._iterate_batch(subscription))
@@ -87,7 +97,8 @@ class MqttPuller:
         yield from self._held.iterate_retries()
         subscription.check_connection()
         packets = self._receive_batch(subscription)
-        messages = list(map(self._convert_packet, packets))
+        batch_digests = set[int]()
+        messages = [self._convert_packet(packet, batch_digests) for packet in packets]
         is_burst = len(messages) >= MIN_BURST_MESSAGE_COUNT and not self._is_dry_run
         if not messages:
             yield Poll(has_backlog=True)  # a dry run waits for the first message
@@ -96,7 +107,7 @@ class MqttPuller:
                 self._queue_due_time = time.monotonic() + MAX_QUEUE_DELAY_S
             poll = Poll(source_time=self._clock.create_source_time())
             self._queue.save_messages(poll, messages)
-            self._receipts.save_receipts(poll, messages)
+            self._save_receipts(poll, messages)
             yield poll
             subscription.acknowledge_messages(packets)
         else:
@@ -105,7 +116,7 @@ class MqttPuller:
             for group in self._parse_messages(messages):
                 poll = self._create_poll(group)
                 if group.wait or any(result.accepted_count for result in group.results):
-                    self._receipts.save_receipts(poll, group.messages)
+                    self._save_receipts(poll, group.messages)
                 yield poll
                 subscription.acknowledge_messages(packets[: len(group.messages)])
                 del packets[: len(group.messages)]
@@ -113,6 +124,10 @@ class MqttPuller:
             yield from self._iterate_queued_polls()
         if not self._queue:
             self._queue_empty_time = time.monotonic()
+
+    def _save_receipts(self, poll: Poll, messages: list[Message]) -> None:
+        self._receipts.save_receipts(poll, messages)
+        self._digests.save_digests(poll, messages, self._clock.create_source_time())
 
     def _receive_batch(self, subscription: Subscription) -> list[MQTTMessage]:
         """Return the messages that arrive together, so that they share one write."""
@@ -131,10 +146,16 @@ class MqttPuller:
         self._window_size = max(self._window_size, len(packets))
         return packets
 
-    def _convert_packet(self, packet: MQTTMessage) -> Message:
-        message = Message(UNORDERED, False, packet.mid, packet.topic, bytes(packet.payload))
+    def _convert_packet(self, packet: MQTTMessage, batch_digests: set[int]) -> Message:
+        """`batch_digests` are those of the earlier messages of its batch. It adds its own."""
+        message = Message(
+            UNORDERED, False, packet.mid, packet.topic, bytes(packet.payload), packet.retain
+        )
+        digest = message.compute_digest()
+        is_known = digest in batch_digests or digest in self._digests
+        batch_digests.add(digest)
         if packet.retain:  # a broker sends it at each connection, however old it is
-            return message
+            return message if is_known else message._replace(source_time=self._retained_time)
         if packet.dup and (source_time := self._receipts.find_source_time(message)):
             return message._replace(source_time=source_time)
         return message._replace(source_time=self._clock.create_source_time(), is_new=True)
@@ -150,13 +171,13 @@ class MqttPuller:
 
     def _parse_messages(self, messages: list[Message]) -> list[_Group]:
         groups: list[_Group] = []
-        for (is_new, is_retained), items in groupby(
-            messages, lambda message: (message.is_new, message.source_time == UNORDERED)
-        ):
-            run, periods = list(items), None  # of the last group, if it can be extended
-            for group in self._parse_run(run, is_new or is_retained):
-                own_periods = group.list_periods()
-                is_mergeable = (is_new or is_retained) and not group.wait
+        for _, items in groupby(messages, Message.get_order_key):
+            periods = None  # of the last group, if it can be extended
+            for group in map(self._check_retained_group, self._parse_run(list(items))):
+                own_periods, is_mergeable = group.list_periods(), not group.wait
+                key = group.messages[-1].get_order_key()
+                if groups and groups[-1].messages[-1].get_order_key() != key:
+                    periods = None
                 # The order between values of different periods is that of their writes.
                 if is_mergeable and periods is not None and len(periods | own_periods) < 2:
                     groups[-1].messages += group.messages
@@ -167,10 +188,21 @@ class MqttPuller:
                     periods = own_periods if is_mergeable else None
         return groups
 
-    def _parse_run(self, messages: list[Message], is_mergeable: bool) -> Iterator[_Group]:
+    def _check_retained_group(self, group: _Group) -> _Group:
+        """Remove the source time of retained messages whose digests may have been forgotten."""
+        if group.messages[-1].is_retained:
+            # The newest reading of each message is at least the oldest one of the group.
+            poll = Poll(group.results)
+            is_single = len(group.messages) == 1
+            timestamp = poll.find_newest_timestamp() if is_single else poll.find_oldest_timestamp()
+            if not self._digests.covers_timestamp(timestamp):
+                group.messages = [x._replace(source_time=UNORDERED) for x in group.messages]
+        return group
+
+    def _parse_run(self, messages: list[Message]) -> Iterator[_Group]:
         """Each message is one input. An empty one only clears a retained message."""
         reader = self._reader
-        if is_mergeable and len(messages) >= MIN_BURST_MESSAGE_COUNT:
+        if len(messages) >= MIN_BURST_MESSAGE_COUNT:
             payloads = [message.payload for message in messages if message.payload]
             if result := reader.parse_independent_documents(payloads):
                 yield _Group(messages, [result])
@@ -191,8 +223,9 @@ class MqttPuller:
         poll.has_backlog = not (group.results or self._failure)
         if group.wait:
             self._held.hold_document(poll, group.wait, last.payload)
-        # A held document must not replace a value that a later message has repeated.
-        poll.records_repetitions = bool(self._held)
+        # No held or retained message may replace a value that a later message has repeated.
+        is_resuming = last.is_new and time.monotonic() < self._resumption_end_time
+        poll.records_repetitions = bool(self._held) or is_resuming
         return poll
 
     def _complete_poll(self, poll: Poll) -> Poll:

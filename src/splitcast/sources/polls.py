@@ -62,6 +62,7 @@ class Poll:
     idle_s: float = 0.0  # for which the puller may sleep before it continues
     is_acknowledged: bool = False  # once it is stored, so that its documents never come again
     records_repetitions: bool = False  # see StorePulledReadings
+    is_reported: bool = True  # whether rejected rows of `results` are a problem
     documents: dict[str, bytes] = field(default_factory=dict)  # see SourceUpdate, for these three
     deleted_names: list[str] = field(default_factory=list)
     progress: SourceProgress | None = None
@@ -71,6 +72,12 @@ class Poll:
         timestamps = [entry.last_timestamp for result in self.results for entry in result.blocks]
         timestamps += [x.block.timestamps.item(-1) for item in self.results for x in item.parts]
         return max(timestamps, default=0)
+
+    def find_oldest_timestamp(self) -> int:
+        """Return 0 without readings."""
+        timestamps = [entry.first_timestamp for result in self.results for entry in result.blocks]
+        timestamps += [x.block.timestamps.item(0) for item in self.results for x in item.parts]
+        return min(timestamps, default=0)
 
 
 class SourceClock:
@@ -96,7 +103,7 @@ class ProblemTracker:
         self._has_matched = False
 
     def observe_poll(self, poll: Poll) -> list[Problem]:
-        if poll.results:
+        if poll.results and poll.is_reported:
             self._row_problems = self._find_row_problems(poll)
         messages: dict[str, str] = {error.code: str(error) for error in poll.errors}
         return [*map(self._create_problem, messages, messages.values()), *self._row_problems]

@@ -31,6 +31,7 @@ def iterate_polls(task: SourceTask, saved: SavedSource, is_dry_run: bool = False
     with closing(puller.iterate_polls()) as polls:
         for poll in polls:
             poll.documents |= reader.sites.collect_unsaved_documents()
+            poll.documents |= reader.lanes.collect_unsaved_documents()
             yield poll
 
 

@@ -11,11 +11,16 @@ from numpy.typing import NDArray
 from splitcast.errors import InputError
 from splitcast.ingest.samples.cells import Column
 from splitcast.ingest.samples.detector_index import UNKNOWN_DETECTOR, DetectorIndex
+from splitcast.ingest.samples.lane_history import MAX_ABSENCE_S, LaneHistory
 from splitcast.ingest.samples.samples import QUANTITIES, Findings, Samples, get_keys
 
 NAME_SEPARATOR = "\0"
 MAX_SERIES_COUNT = 1_000_000
 INCOMPLETE_MESSAGE = "another lane or class of this detector has no valid row with {time}"
+OMITTED_MESSAGE = (
+    "the input with {time} lacks a lane or class that this detector had in an earlier one; it "
+    f"counts as removed after {MAX_ABSENCE_S // 60} minutes"
+)
 SURPLUS_MESSAGE = (
     "this detector has more lanes or classes with {time} than lane_count states; correct "
     "lane_count, or leave out the rows of totals"
@@ -88,13 +93,17 @@ class Lanes:
         self._unreadable_speed_keys = get_keys(self.restore_detectors(samples[is_unreadable]))
 
     def sum_lanes(
-        self, samples: Samples, unchecked_keys: NDArray[np.int64], findings: Findings
+        self,
+        samples: Samples,
+        unchecked_keys: NDArray[np.int64],
+        findings: Findings,
+        history: LaneHistory | None = None,
     ) -> tuple[Samples, int]:
         """Return a sample per detector and time, and the number of rows that are rejected.
 
         `samples` has one valid sample per series and time. `unchecked_keys` are the keys of all
         rows, including those with invalid values. Flow is summed, speed is weighted by flow, and
-        occupancy is averaged.
+        occupancy is averaged. A reading also needs as many lanes as `history` has for it.
         """
         lane_times = [
             (key[0], samples["timestamp"][samples["detector"] == self._series.get(key, -1)])
@@ -126,8 +135,18 @@ class Lanes:
             sums["speed"] = totals / np.add.reduceat(weights, starts)
         sums["speed"][np.isin(get_keys(sums), self._unreadable_speed_keys)] = np.nan
         is_complete &= ~np.isnan([sums[name] for name in QUANTITIES]).all(axis=0)
+        is_omitted = np.zeros_like(is_complete)
+        if history and not self._is_absent_zero:
+            min_counts = history.get_min_counts(sums["detector"], sums["timestamp"])
+            is_omitted = is_complete & (counts < min_counts)
+            is_complete &= ~is_omitted
+            complete = sums[is_complete]
+            history.record_readings(
+                complete["detector"], complete["timestamp"], counts[is_complete]
+            )
         for mask, message in (
-            (~is_complete & ~has_surplus, INCOMPLETE_MESSAGE),
+            (~is_complete & ~has_surplus & ~is_omitted, INCOMPLETE_MESSAGE),
+            (is_omitted, OMITTED_MESSAGE),
             (has_surplus, SURPLUS_MESSAGE),
         ):
             findings.add_rejections(samples, mask.repeat(counts), "incomplete", message)

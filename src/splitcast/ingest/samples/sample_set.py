@@ -19,6 +19,7 @@ from splitcast.ingest.samples.daylight_saving import UNDETERMINED, RepeatedRows,
 from splitcast.ingest.samples.detector_index import UNKNOWN_DETECTOR, DetectorIndex
 from splitcast.ingest.samples.evidence import Evidence
 from splitcast.ingest.samples.gaps import encode_keys
+from splitcast.ingest.samples.lane_history import LaneHistory
 from splitcast.ingest.samples.lanes import Lanes
 from splitcast.ingest.samples.samples import (
     REJECTED,
@@ -55,6 +56,8 @@ class ReadContext:
     decimal_marks: frozenset[str] = frozenset(".,")  # those that the input's cells can prove
     is_quantity_default: bool = False  # description.quantity is the region's target, not an option
     is_pulled: bool = False  # a record that does not fit the site table can then wait for another
+    max_start: float = np.inf  # a row that starts later counts as future, even if it is past
+    lane_history: LaneHistory | None = None  # of a pulled source; each input updates it
 
 
 class _Run(NamedTuple):
@@ -228,11 +231,13 @@ class SampleSet:
             yield window
 
     def reject_future(self, samples: Samples, starts: NDArray[np.int64], subject: str) -> Samples:
-        if not np.count_nonzero(is_future := starts > self.context.now):
+        limit = min(self.context.now, self.context.max_start)
+        if not np.count_nonzero(is_future := starts > limit):
             return samples
         is_counted = is_future & (samples["period_s"] != REJECTED) & has_value(samples)
-        self.findings.future_rows.add_rows(samples[is_counted], starts[is_counted])
-        message = f"{subject} the future; it is {format_timestamp(self.context.now)}"
+        self.findings.future_rows.add_rows(samples[is_counted], starts[is_counted], limit)
+        clock = "it is" if limit == self.context.now else "the input ends at"
+        message = f"{subject} the future; {clock} {format_timestamp(limit)}"
         return self.findings.reject_samples(samples, is_future, "future", message)
 
     def _apply_ranges(self, samples: Samples, periods: NDArray[np.int32]) -> None:

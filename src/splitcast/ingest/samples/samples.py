@@ -77,19 +77,35 @@ class FutureRows:
 
     first_time: float = np.inf
     last_time: float = -np.inf
-    has_traffic: bool = False
+    last_traffic_time: float = -np.inf
+    limit: float = np.inf  # the Unix time after which a row counted as future
 
-    def add_rows(self, samples: Samples, starts: NDArray[np.int64]) -> None:
+    @property
+    def has_traffic(self) -> bool:
+        return self.last_traffic_time > -np.inf
+
+    def add_rows(self, samples: Samples, starts: NDArray[np.int64], limit: float) -> None:
         if len(samples):
+            self.limit = limit
             self.first_time = min(self.first_time, int(starts.min()))
             self.last_time = max(self.last_time, int(starts.max()))
             others = np.fmax(samples["speed"], samples["occupancy"])
             values = np.where(np.isnan(samples["flow"]), others, samples["flow"])
-            self.has_traffic |= bool((values > 0).any())
+            if (has_traffic := values > 0).any():
+                self.last_traffic_time = max(self.last_traffic_time, int(starts[has_traffic].max()))
 
-    def get_valid_time(self, follows_readings: bool, now: float) -> float:
+    def find_padding_start(self, follows_readings: bool) -> float:
+        """Return the time after which the rows only fill the rest of a table, or inf."""
+        if not self.has_traffic:
+            return self.limit if self.get_valid_time(follows_readings) == np.inf else np.inf
+        # Traffic far beyond `limit` shows that `limit` is wrong, so the zeros may be measured too.
+        is_near = self.last_traffic_time <= self.limit + MAX_EMPTY_FUTURE_S
+        is_padded = is_near and self.last_time > self.last_traffic_time + MAX_CLOCK_SKEW_S
+        return self.last_traffic_time if is_padded else np.inf
+
+    def get_valid_time(self, follows_readings: bool) -> float:
         """Return when the first can be stored, or inf if they only fill the rest of a table."""
-        follows_readings &= self.last_time > now + MAX_CLOCK_SKEW_S
+        follows_readings &= self.last_time > self.limit + MAX_CLOCK_SKEW_S
         is_long = self.last_time - self.first_time > MAX_EMPTY_FUTURE_S
         is_padding = (follows_readings or is_long) and not self.has_traffic
         return np.inf if is_padding else self.first_time
