@@ -5,13 +5,14 @@ import shutil
 from contextlib import closing, suppress
 
 import pytest
+from msgspec.structs import replace
 
 from splitcast.errors import InputError
 from splitcast.region.manifest_file import read_manifest
 from splitcast.region.membership import read_card
 from splitcast.settings.annotations import read_annotations
 from splitcast.storage.readings import posts
-from splitcast.storage.readings.changes import plan_post, run_operations
+from splitcast.storage.readings.changes import plan_post
 from splitcast.storage.readings.store import ReadingStore
 from tests.support.cluster import run_command
 from tests.support.documents import ANNOTATION, LoggedSite
@@ -84,15 +85,23 @@ def test_printed_undo_keeps_the_repeated_value_of_a_post_that_was_not_switched(s
     assert read_flows(site) == expected
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="QC8: a restore copies a key without its readings"
-)
-def test_repeated_correction_is_stored_after_a_rollback_and_a_restore(site, tmp_path):
-    def post_correction():
-        contents = list(posts.split_contents([create_block([0], "a", flow=77)], 60))
+@pytest.mark.parametrize("later_correction", [None, "before", "with a late clock", "after"])
+def test_repeated_correction_is_stored_after_a_rollback_and_a_restore(
+    site, tmp_path, later_correction
+):
+    def correct_again(moment):
+        if moment == later_correction:
+            operation = plan_post(create_block([0], "a", flow=88))
+            with closing(ReadingStore(site / "state", 60)) as store:
+                store.apply_operation(
+                    replace(operation, time=0) if "clock" in moment else operation
+                )
+
+    def post_correction(flow=77):
+        contents = list(posts.split_contents([create_block([0], "a", flow=flow)], 60))
         with closing(ReadingStore(site / "state", 60)) as store:
-            operations = posts.plan_request(contents, posts.RequestKey("key", "former key"))
-            run_operations(store.apply_operation, operations)
+            (operation,) = posts.plan_request(contents, posts.RequestKey("key", "former key"))
+            return store.apply_operation(operation)
 
     post_flows(site, ("a", 10))
     shutil.copytree(site / "state", tmp_path / "image")
@@ -100,9 +109,14 @@ def test_repeated_correction_is_stored_after_a_rollback_and_a_restore(site, tmp_
     invoke_site_command("backup", site, tmp_path / "backup.zip")
     shutil.rmtree(site / "state")
     (tmp_path / "image").rename(site / "state")
+    correct_again("before")
+    correct_again("with a late clock")
     invoke_site_command("restore", site, tmp_path / "backup.zip", "--readings-only")
-    post_correction()
-    assert read_flows(site) == {(0, "a"): 77}
+    correct_again("after")
+    assert post_correction(flow=78).is_conflict
+    for _ in range(2):
+        assert post_correction().is_superseded == bool(later_correction)
+        assert read_flows(site) == {(0, "a"): 88 if later_correction else 77}
 
 
 def test_rotation_keeps_a_linked_certificate_and_its_key_a_pair(site, tmp_path):

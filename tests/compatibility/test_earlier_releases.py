@@ -20,17 +20,29 @@ from tests.support.readings import START, create_flows, create_sites, get_cells
 from tests.support.restore import invoke_site_command
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="QC1: edits of documents skip the release check"
-)
-def test_command_writes_no_setting_that_the_running_release_rejects(tmp_path):
-    site = create_sites(tmp_path) / "north"
+def write_earlier_format(site):
     shutil.rmtree(site / "state/readings", ignore_errors=True)
     with closing(ReadingStore(site / "state", 60)) as store, store.open_records(False) as records:
         records.transaction.put(b"m", add_checksum(msgpack.encode(Metadata(3, 60, version=0))))
+
+
+def test_command_writes_no_setting_that_the_running_release_rejects(tmp_path):
+    write_earlier_format(site := create_sites(tmp_path) / "north")
     with lock_site_directory(site), suppress(InputError):  # as a running site of 0.6.0 does
         invoke_site_command("add-token", site, "prometheus", "--monitoring-only")
     assert "monitoring_only" not in (site / "site.toml").read_text()
+
+
+def test_token_can_be_revoked_while_an_earlier_release_runs(tmp_path):
+    site = create_sites(tmp_path) / "north"
+    invoke_site_command("add-token", site, "partner")
+    write_earlier_format(site)
+    with lock_site_directory(site):
+        with pytest.raises(InputError, match="runs an earlier release"):
+            invoke_site_command("plan", site, "closure", "--detectors=a", "--end=2100-01-01")
+        invoke_site_command("revoke-token", site, "partner")
+    assert "partner" not in (site / "site.toml").read_text()
+    invoke_site_command("add-token", site, "prometheus", "--monitoring-only")
 
 
 def test_repeated_post_stores_no_part_that_was_undone_before_the_upgrade(tmp_path):

@@ -56,7 +56,7 @@ def export_document(directory: Path, name: str) -> bytes:
         header = _HEADER.format(name, _compute_version(directory, name, committed))
         return header.encode() + content.removeprefix(codecs.BOM_UTF8)
 
-    return edit_versioned_site(directory, read_content)
+    return edit_versioned_site(directory, read_content, checks_release=False)
 
 
 def apply_document(

@@ -5,11 +5,11 @@ import shutil
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
-from splitcast.errors import InputError, ReplicaUnavailableError, StorageError
+from splitcast.errors import InputError, ReplicaUnavailableError, StorageError, StoreRemovedError
 from splitcast.region.membership import CARD_FILE
 from splitcast.replica import documents
 from splitcast.replica.commands import (
@@ -41,14 +41,18 @@ from splitcast.settings.replica_settings import ReplicaSettings, read_replica_se
 from splitcast.settings.site_configuration import (
     STATE_DIRECTORY,
     SiteSettings,
+    load_site_configuration,
+    read_recorded_parameters,
     read_settings,
     write_settings,
 )
 from splitcast.settings.site_files import lock_site_files
 from splitcast.storage.common.commit_marker import WITNESS_DIRECTORY
+from splitcast.storage.common.environment import DATA_FILE
 from splitcast.storage.common.lock import is_site_running, lock_site_directory, lock_store
 from splitcast.storage.readings.operations import Operation, OperationResult
 from splitcast.storage.readings.store import ReadingStore
+from splitcast.storage.readings.store_format import require_current_format
 from splitcast.storage.readings.writer_process import WriterProcess
 from splitcast.storage.replica_log.store import read_log
 
@@ -60,20 +64,29 @@ VersionedEdit = Callable[[Path, Configuration | None], Result]
 
 
 def edit_site(
-    directory: Path, edit: Callable[[Path], Result], replica: ReplicaSettings | None = None
+    directory: Path,
+    edit: Callable[[Path], Result],
+    replica: ReplicaSettings | None = None,
+    checks_release: bool = True,
 ) -> Result:
     """Call `edit` with a directory of the site's current documents, and commit its changes.
 
     No concurrent change is lost. On a replicated site, `edit` gets a copy, and may be called again.
     The command goes to `replica`, or to that of `directory`, or if that is stopped, to another.
+    Omit `checks_release` only if the running release can read all that `edit` writes.
     """
-    return edit_versioned_site(directory, lambda files, _: edit(files), replica)
+    return edit_versioned_site(directory, lambda files, _: edit(files), replica, checks_release)
 
 
 def edit_versioned_site(
-    directory: Path, edit: VersionedEdit[Result], replica: ReplicaSettings | None = None
+    directory: Path,
+    edit: VersionedEdit[Result],
+    replica: ReplicaSettings | None = None,
+    checks_release: bool = True,
 ) -> Result:
     """Like `edit_site`. `edit` also gets the committed configuration, once the site has a log."""
+    if checks_release:
+        require_current_release(directory)
     if replica is None:
         with lock_site_files(directory):
             if read_replica_settings(directory) is None:
@@ -99,6 +112,28 @@ def edit_versioned_site(
                     DocumentCache(directory).write_card({key: card})
             return result
     raise ReplicaUnavailableError("nothing was changed, because other changes kept coming first")
+
+
+def require_current_release(directory: Path) -> None:
+    """Raise InputError if the site runs an earlier release, which may reject this one's files.
+
+    It would then ignore later changes too. A store that cannot be read shows no release.
+    """
+    state_directory = directory / STATE_DIRECTORY
+    if read_replica_settings(directory) or not (state_directory / "readings" / DATA_FILE).exists():
+        return
+    if not is_site_running(directory):
+        return
+    try:
+        parameters = read_recorded_parameters(directory)
+        parameters = parameters or load_site_configuration(directory).manifest.parameters
+    except InputError:  # the command may repair that document
+        return
+    with (
+        suppress(StorageError, StoreRemovedError, OSError),
+        closing(ReadingStore(state_directory, parameters.interval_s)) as store,
+    ):
+        require_current_format(store)
 
 
 def edit_cache(directory: Path, edit: Callable[[Path], Result]) -> Result:
@@ -146,7 +181,7 @@ def wait_for_card(directory: Path) -> None:
 
 
 def edit_settings(
-    directory: Path, transform: Callable[[SiteSettings], SiteSettings]
+    directory: Path, transform: Callable[[SiteSettings], SiteSettings], checks_release: bool = True
 ) -> SiteSettings:
     """Like `edit_site`, for site.toml. Return the new settings."""
 
@@ -154,7 +189,7 @@ def edit_settings(
         write_settings(files, settings := transform(read_settings(files)))
         return settings
 
-    return edit_site(directory, replace_settings)
+    return edit_site(directory, replace_settings, checks_release=checks_release)
 
 
 def update_replica_stores(directory: Path, is_read_only: bool = False) -> None:

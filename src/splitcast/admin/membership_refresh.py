@@ -15,7 +15,7 @@ from pathlib import Path
 
 from msgspec import json, msgpack
 
-from splitcast.admin.document_editing import edit_site
+from splitcast.admin.document_editing import Result, edit_site
 from splitcast.admin.signed_revisions import follow_revision
 from splitcast.admin.site_directory import finish_certificate_rotation, is_rotation_pending
 from splitcast.errors import InputError, SplitcastError
@@ -68,13 +68,18 @@ def refresh_membership(
     problems = _fetch_revision(directory, skipped_urls, seen_files)
     try:
         # After a failed fetch, the neighbors may not have been able to fetch the new key either.
-        if not problems and edit_site(directory, _switch_key):
+        if not problems and _edit_site(directory, _switch_key):
             return []  # the site renews its connections before a later refresh withdraws the key
         if _publish_card(directory, is_poll):
             problems = _fetch_revision(directory, skipped_urls)
     except (SplitcastError, OSError) as error:
         problems.append(describe_problem(CARD_NOT_PUBLISHED, error))
     return problems
+
+
+def _edit_site(directory: Path, edit: Callable[[Path], Result]) -> Result:
+    """A poll runs the site's own release, and a command has checked the release before."""
+    return edit_site(directory, edit, checks_release=False)
 
 
 def sign_card(files: Path, invitation: Invitation | None = None) -> SignedRequest:
@@ -111,7 +116,7 @@ def _fetch_revision(
     revision_problems: list[Problem] | None = None  # of the last valid file, which is the newest
     for url, get_data in sources:
         try:
-            cause = edit_site(directory, partial(follow_revision, data=get_data()))
+            cause = _edit_site(directory, partial(follow_revision, data=get_data()))
         except InputError as error:
             source_problems[url] = describe_problem(MANIFEST_REFUSED, f"{url}: {error}")
         except DownloadError as error:
@@ -152,11 +157,11 @@ def _publish_card(directory: Path, is_poll: bool) -> bool:
             return subscription.registrar_url, compute_card_digest(files), sign_card(files)
         return None
 
-    if (prepared := edit_site(directory, prepare_request)) is None:
+    if (prepared := _edit_site(directory, prepare_request)) is None:
         return False
     registrar_url, card_digest, request = prepared
     send_request(registrar_url, request)
-    edit_site(directory, partial(update_subscription, card_digest=card_digest, card_hold_time=0.0))
+    _edit_site(directory, partial(update_subscription, card_digest=card_digest, card_hold_time=0.0))
     return True
 
 

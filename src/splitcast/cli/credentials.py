@@ -53,7 +53,7 @@ def rotate_token(directory: Path, scope: str, keep_old: bool, finish: bool) -> N
         token = old_tokens[0] if finish and old_tokens else generate_token()
         return replace(settings, **{name: (token, *old_tokens) if keep_old else (token,)})
 
-    token = getattr(edit_settings(directory, replace_tokens), name)[0]
+    token = getattr(edit_settings(directory, replace_tokens, checks_release=False), name)[0]
     print_new_token(token, "the rotation is in effect, and `splitcast site token` prints it")
 
 

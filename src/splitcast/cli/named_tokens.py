@@ -88,4 +88,4 @@ def revoke_token(directory: Path, name: str) -> None:
             raise InputError(f"no token is named {name!r}; the names are {list(tokens)}")
         return replace(settings, named_tokens=tokens)
 
-    edit_settings(directory, remove_named_token)
+    edit_settings(directory, remove_named_token, checks_release=False)

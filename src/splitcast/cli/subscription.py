@@ -10,7 +10,12 @@ from typing import Any
 import click
 from msgspec.structs import replace
 
-from splitcast.admin.document_editing import edit_site, read_site, wait_for_card
+from splitcast.admin.document_editing import (
+    edit_site,
+    read_site,
+    require_current_release,
+    wait_for_card,
+)
 from splitcast.admin.membership_refresh import refresh_membership
 from splitcast.admin.signed_revisions import (
     VerifiedRevision,
@@ -216,6 +221,7 @@ def refresh_site(directory: Path) -> None:
     """Fetch the signed revision now, and send a changed card to the registrar."""
     if read_site(directory, read_subscription) is None:
         raise InputError("the site follows no signed revisions; run `site join` with a URL")
+    require_current_release(directory)
     if problems := refresh_membership(directory):
         raise InputError("\n".join(f"{problem.message}; {problem.remedy}" for problem in problems))
     change_peers(directory, lambda files: None)

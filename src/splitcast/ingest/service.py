@@ -7,6 +7,8 @@ They differ only in the functions that apply and preview an operation, and in th
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from splitcast.ingest.samples.posted_rows import PostedRows
 from splitcast.ingest.samples.report import ParsedReadings
 from splitcast.schema.readings import ReadingBlock, ReadingParts
@@ -62,8 +64,12 @@ class ReadingService:
         self._post_writer = PostWriter(writer, store.interval_s)
         self.observer = observer or SubmissionObserver()
 
-    def preview_post(self, readings: ParsedReadings) -> OperationResult:
+    def preview_post(self, readings: ParsedReadings, key: RequestKey | None) -> OperationResult:
         """Return the counts of `store_post`. The sums of complete parts stand for those parts."""
+        if key and self._is_key_used(key):
+            operations = plan_request(create_submission(readings).contents, key)
+            results = list(map(self._previewer, operations))
+            return replace(results[-1], is_superseded=any(item.is_superseded for item in results))
         contents: list[ReadingBlock | ReadingParts] = [*readings.blocks.load_blocks()]
         contents += readings.parts
         operations = plan_request(list(split_contents(contents, readings.interval_s)))
@@ -119,6 +125,10 @@ class ReadingService:
     def read_saved_source(self, source: str) -> SavedSource:
         with self._store.open_records() as records:
             return read_saved_source(records, source)
+
+    def _is_key_used(self, key: RequestKey) -> bool:
+        with self._store.open_records() as records:
+            return any(map(records.read_request, filter(None, key)))
 
 
 def create_submission(readings: ParsedReadings) -> Submission:

@@ -17,18 +17,7 @@ def post_flow(site, minutes, flow):
         return store.apply_operation(plan_post(create_block(minutes, flow=flow))).change_id
 
 
-@pytest.mark.parametrize(
-    "is_finalized",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="QF7: restored_ids omits revisions"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_finalized", [False, True])
 def test_newer_backup_reports_the_additions_of_an_undone_post(tmp_path, is_finalized):
     site = create_sites(tmp_path) / "north"
     post_flow(site, [0], 5)

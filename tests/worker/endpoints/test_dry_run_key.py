@@ -2,14 +2,11 @@
 
 from contextlib import closing
 
-import pytest
-
 from splitcast.http.responses import HttpError
 from splitcast.storage.readings.store import ReadingStore
 from tests.worker.endpoints.test_readings_endpoint import Feed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="QB13: a dry run ignores its key")
 def test_dry_run_with_a_used_key_gets_the_status_of_the_post(tmp_path):
     statuses = []
     with closing(ReadingStore(tmp_path, 300)) as store:

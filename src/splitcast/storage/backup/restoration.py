@@ -9,7 +9,7 @@ See journal/restore-fills-gaps.md.
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from itertools import chain, groupby
+from itertools import chain, count, groupby, islice
 
 import numpy as np
 from msgspec.structs import replace
@@ -49,6 +49,7 @@ from splitcast.storage.readings.operations import (
     ImportReadings,
     MergeRecords,
     OperationResult,
+    RequestRecord,
     RestoreDeletions,
     RestoreRecords,
 )
@@ -62,6 +63,7 @@ from splitcast.storage.readings.store import ReadingStore
 
 MAX_SHARED_SCREENING_BYTES = 15 << 20  # fits into one command of the replicas' log
 MAX_RECORD_COUNT = 4096  # of request ids or change ids in one operation
+MAX_REVISION_SPAN_COUNT = 50_000  # the newest that a restore's change records
 DESCRIPTION_PREFIX = "restore "  # of a restore's change
 
 Mask = NDArray[np.bool_]  # [time, detector]
@@ -124,11 +126,14 @@ class Restoration:
             block=EMPTY_BLOCK,
         )
         stamp, deletion_indexes = self._store.get_stamp(), []
+        omitted_stamps, conflicting_stamps = set[int](), set[int]()
 
         def select_fills() -> Iterator[_Fill]:
             for pair in self._read_chunk_pairs():
                 is_corrupt = any(start <= pair.start < end for start, end in corrupt_spans)
                 yield from pair.select_fills(stamp if is_corrupt else None)
+                for stamps, is_successor in pair.iterate_omitted_stamps():
+                    (omitted_stamps if is_successor else conflicting_stamps).update(stamps)
                 if pair.select_tombstones():
                     deletion_indexes.append(pair.index)
 
@@ -146,17 +151,13 @@ class Restoration:
             for pair in self._read_chunk_pairs(deletion_indexes)
             if (block := pair.select_tombstones())
         )
-        records = self._plan_records(stamp)
+        records = self._plan_records(stamp, omitted_stamps - conflicting_stamps)
         result += run_operations(add_aliases(writer, self._aliases), chain(deletions, records))
         pulled = plan_pulled_restore(self._store, self._backup, self._aliases, self._expiry_end)
         run_operations(add_aliases(writer, self._aliases), pulled)
         if not (result.change_id or unfinished_ids):
             return result
-        saved_changes = self._backup.list_changes(includes_revisions=False)
-        restored_spans = tuple(
-            (x.change_id, x.start, x.end) for x in saved_changes if not x.is_undone
-        )
-        last = replace(last, time=time.time(), restored_spans=restored_spans)
+        last = replace(last, time=time.time(), restored_spans=self._list_saved_spans())
         run_operations(writer, [*_plan_screening(screening), last])
         return replace(result, change_id=last.change_id)
 
@@ -170,13 +171,32 @@ class Restoration:
             if (item.is_different | item.is_deleted_in_store | item.is_deleted_in_backup).any():
                 yield item
 
-    def _plan_records(self, max_stamp: int) -> Iterator[RestoreRecords]:
-        """A stamp above `max_stamp` would let the rest of an interrupted post hide later writes."""
+    def _list_saved_spans(self) -> tuple[tuple[str, int, int], ...]:
+        """The undo of a revision that has added no reading leaves a difference, and no gap."""
+        changes = self._backup.list_changes(includes_revisions=False)
         with self._backup.open_records() as records:
-            saved = list(records.read_requests())
+            revisions = (item for item in records.read_newest_revision_changes() if item.added)
+            changes += islice(revisions, MAX_REVISION_SPAN_COUNT)
+        return tuple((x.change_id, x.start, x.end) for x in changes if not x.is_undone)
+
+    def _plan_records(self, max_stamp: int, omitted_stamps: set[int]) -> Iterator[RestoreRecords]:
+        """A stamp above `max_stamp` would let the rest of an interrupted post hide later writes.
+
+        A repetition of a post in `omitted_stamps` is stored, as if it had preceded this restore.
+        """
+        stamps = count((max_stamp | POST_BIT) + 2, 2)  # odd, and below that of the next operation
+
+        def convert_request(item: RequestRecord) -> RequestRecord:
+            if not (item.operation_count and item.stamp | POST_BIT in omitted_stamps):
+                return replace(item, stamp=min(item.stamp, max_stamp), change_id=None)
+            stamp = min(item.stamp, next(stamps))
+            return RequestRecord(stamp=stamp, rows_digest=item.rows_digest, is_unapplied=True)
+
+        with self._backup.open_records() as records:
+            saved = [(key, convert_request(item)) for key, item in records.read_requests()]
         with self._store.open_records() as records:
             requests = [
-                (key, replace(item, stamp=min(item.stamp, max_stamp), change_id=None), later_count)
+                (key, item, later_count)
                 for later_count, (key, item) in enumerate(reversed(saved))
                 if not records.read_request(key)
             ]
@@ -392,6 +412,28 @@ class _ChunkPair:
                 parts = tuple(self._select_missing_parts(is_gap & is_selected))
                 if len(rows.timestamps) or parts:
                     yield _Fill(self.index, rows, parts, imported, salvaged_stamp is not None)
+
+    def iterate_omitted_stamps(self) -> Iterator[tuple[list[int], bool]]:
+        """Yield the stamps of the backup's values that differ from stored ones with lower stamps.
+
+        The flag is whether the backup has the stored value beneath its own. Only that proves
+        their order, since a clock may have been wrong.
+        """
+        for period_s in (WHOLE_INTERVALS, *self._saved.parts) if self._stored.layers else ():
+            saved = merge_contents(self._saved.layers, period_s)
+            stored = merge_contents(self._stored.layers, period_s).align_cells(saved)
+            for key, stamps in saved.stamps.items():
+                old_values, old_stamps = stored.get_values(key), stored.get_stamps(key)
+                is_omitted = (old_stamps < stamps) & (old_values != saved.values[key])
+                if not (is_omitted := is_omitted & ~np.isnan(old_values)).any():
+                    continue
+                is_successor = np.zeros_like(is_omitted)
+                for layer in (item for item in self._saved.layers if item.period_s == period_s):
+                    earlier = decode_chunk(layer.content).align_cells(saved)
+                    is_equal = earlier.get_values(key) == old_values
+                    is_successor |= is_equal & (earlier.get_stamps(key) >= old_stamps)
+                for flag in (True, False):
+                    yield np.unique(stamps[is_omitted & (is_successor == flag)]).tolist(), flag
 
     def has_retained_readings(self) -> bool:
         return bool(self._saved.is_retained.any())

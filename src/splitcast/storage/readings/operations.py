@@ -93,6 +93,7 @@ class RequestRecord(OperationResult, frozen=True):
     change_ids: tuple[str, ...] = ()  # that hold its values
     rows_digest: str = ""
     operation_count: int = 0  # that were applied; 0 if a release before 0.7.0 accepted the post
+    is_unapplied: bool = False  # a restore has added the id, and left a value of its post out
 
     def add_result(self, result: OperationResult) -> "RequestRecord":
         fields: dict[str, Any] = asdict(self + result) | {"stamp": self.stamp}

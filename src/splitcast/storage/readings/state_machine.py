@@ -140,13 +140,14 @@ class StateMachine:
         records, request_id = self._records, operation.request_id
         if not earlier and (earlier := read_former_request(operation, records.read_request)):
             request_id = operation.former_request_id
-        if earlier and earlier.operation_count:
+        is_unapplied = bool(earlier and earlier.is_unapplied)
+        if earlier and (earlier.operation_count or is_unapplied):
             if operation.rows_digest != earlier.rows_digest:
                 return OperationResult(is_conflict=True)
             if operation.position < earlier.operation_count:
                 return self._answer_duplicate(operation, earlier)
         # Earlier releases recorded neither the rows of a request, nor which of them were stored.
-        is_legacy = (
+        is_legacy = not is_unapplied and (
             not earlier.operation_count if earlier else operation.legacy_position is not None
         )
         if earlier and is_legacy and self._is_undone(earlier.change_id):  # its parts left no trace
@@ -169,7 +170,7 @@ class StateMachine:
                 else None
             )
             write = ChunkWrite(records, index, operation.aliases, covered_layers)
-            if earlier and is_legacy:
+            if earlier and (is_legacy or is_unapplied):
                 new_layers = remove_written_cells(new_layers, write.layers, stamp)
             if new_layers:
                 first, end = (
@@ -191,8 +192,11 @@ class StateMachine:
         merge_oldest_appendices(records)
         if request_id and (writes or earlier):  # a request without rows leaves its key unused
             request = replace(request, operation_count=0 if is_legacy else operation.position + 1)
-            records.write_request(request_id, request := request.add_result(result))
-            result = request.get_result()
+            request = replace(request.add_result(result), is_unapplied=False)
+            records.write_request(request_id, request)
+            result = (
+                self._answer_duplicate(operation, request) if is_unapplied else request.get_result()
+            )
         return result if earlier or operation.stamp is None else replace(result, stamp=stamp)
 
     def _is_undone(self, change_id: str | None) -> bool:

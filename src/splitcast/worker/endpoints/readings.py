@@ -24,7 +24,7 @@ def post_readings(call: Call) -> bytes:
     readings = _parse_request(call)
     service = call.backend.reading_service
     if readings.dry_run:
-        result = service.preview_post(readings)
+        result = service.preview_post(readings, key)
     else:
         result = service.store_post(create_submission(readings), key, call.request.arrival_time)
     if result.is_conflict:
