@@ -33,6 +33,27 @@ These were compared by their failure cases, unless they have figures.
 | The order of files | Always the newest first | One wrong reading of 64,282 under faults: an older file's revision followed a correction. |
 | | In order, unless the backlog exceeds 10 s (chosen) | See below. |
 
+## Inputs that are ambiguous alone
+
+An error text and an end text, padding and a measured zero, or an old and a new retained message can have the same bytes. Each decision therefore uses evidence from outside the input.
+
+| Problem | Option | Result |
+|---|---|---|
+| A waiting file is replaced | Hold its rows when it vanishes | They would have to be in memory, which a restart loses. |
+| | Hold them when it is read (chosen) | A dropped copy is reported only once the file is gone too. |
+| | Hold all future rows | A day's table with yesterday's values would be held in 1,440 versions, each retried every minute. So only those of the next 15 minutes are held. |
+| Padding after a restart | The modification time | An uploader whose clock is behind would lose measured zeros. |
+| | Save the time of each first read | It misses a file that was written while the site was stopped. |
+| | The later of the change and modification times (chosen) | It needs no state. |
+| An end text of CSV pages | A list of phrases | It depends on the language, and "No data" can be an error. |
+| | Request the next, the previous and the same page (chosen) | An error of all pages from one on still passes, unless the feed's usual end is known. |
+| An empty body for a gap | A few attempts | An outage of a minute outlasts them. |
+| | Attempts for 10 minutes in which live readings arrive (chosen) | A feed that answers empty windows that way reports `source_behind` for that long. |
+| An omitted lane | Require it for ever | A removed lane would end its detector's readings. |
+| | Require it for an hour of readings (chosen) | Posts have no source whose state could keep it. |
+| A retained message | The last digest of each topic | A later message that is not retained replaces that digest, and the retained one then looks new. |
+| | The digests of the last 100,000 messages (chosen) | A message is new only if its readings are later than all that were forgotten. |
+
 ## Checks on real processes
 
 All ran on four cores of a busy machine, once each.

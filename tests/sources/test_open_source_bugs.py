@@ -1,13 +1,17 @@
 """Inputs of pulled sources that are ambiguous unless more than one input is considered."""
 
+from io import BytesIO
+
 import pytest
 
+from splitcast.ingest.parser import create_site_parser
+from splitcast.ingest.samples.source import Source
 from splitcast.sources import mqtt_digests
 from tests.sources.test_directory_and_mqtt_sources import format_csv, read_all_files, write_file
 from tests.sources.test_http_source import create_mapping, list_codes
 from tests.sources.test_split_lanes import format_lanes
 from tests.support.feed_servers import format_reply, needs_mosquitto, run_broker, run_feed_server
-from tests.support.readings import START
+from tests.support.readings import START, create_configuration
 
 
 @needs_mosquitto
@@ -119,3 +123,27 @@ def test_text_that_differs_from_the_usual_last_page_is_an_error(site):
         assert len(feed.requests) == 5 + 2
         pages[1] = "Database timeout\n"
         assert list_codes(site.run_poll()) == ["source_malformed"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="KJ19: the lanes of a post are counted in that post"
+)
+def test_post_that_omits_a_lane_gives_no_partial_sum():
+    source = Source(mapping=create_mapping(lane="lane", lane_count="all"))
+    configuration, accepted_counts = create_configuration(), []
+    for body in (format_lanes([0, 1]), format_lanes([0], 1)):
+        parser = create_site_parser(source, configuration, START + 600, max_cell_count=1000)
+        accepted_counts.append(parser.parse_stream(BytesIO(body.encode()), "post").accepted_count)
+    assert accepted_counts == [2, 0]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="PS28: a feed that is ahead sends the same zeros"
+)
+def test_zeros_that_fill_the_last_minutes_of_a_file_are_not_stored(site, tmp_path, wall_clock):
+    (directory := tmp_path / "in").mkdir()
+    write_file(directory, "hour.csv", format_csv(5) + f"{START + 120},a,0\n", -60)
+    site.start_source(directory=str(directory))
+    for wall_clock.now in (START + 60, START + 600):
+        read_all_files(site)
+    assert site.get_flows() == {(0, "a"): 5}
