@@ -192,8 +192,8 @@ def check_cluster(checks: Checks, old: Installation, new: Installation) -> None:
     link, inventory = directory / "installed", directory / "region/cluster.json"
     link.symlink_to(old.checkout)
     old.run_command(
-        f"region create region --sites 3 --detectors-per-site {DETECTOR_COUNT} --history-days 3 "
-        f"--https --base-port {reserve_ports(6)}"
+        f"region create region --sites 3 --detectors-per-site {DETECTOR_COUNT} "
+        f"--history-days {HISTORY_DAYS} --https --base-port {reserve_ports(6)}"
     )
 
     def read_entries() -> dict[str, dict]:
