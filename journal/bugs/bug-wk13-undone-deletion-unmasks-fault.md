@@ -1,6 +1,6 @@
 # WK13: Undoing a large deletion unmasks a lasting fault
 
-State: partly fixed
+State: fixed
 
 Found by the independent tester `recovery`, a model. A detector that sends vehicles per hour was then forecast at 1,588 instead of being masked.
 
@@ -8,8 +8,8 @@ Found by the independent tester `recovery`, a model. A detector that sends vehic
 
 **Fix.** A block that is behind the window gets all changed chunks from its newest reading on. A first version did that only after a rewrite of the store, which the undo of a deletion is not. That alone failed with a live feed during the undo, which moves the block past days that are not restored yet. So a block that has lost days is also built again once it has caught up, and the screening file is not saved meanwhile.
 
-**Still open.** A worker that restarts during such an undo, beside a live feed, forgets that the block needs that build. Keeping the block's former newest time in its file would end that, and was not tried. The test's third case is expected to fail.
+A worker that restarted during such an undo forgot that build. The block's former newest time is therefore kept in `state/history/NAME.former` until the block has caught up. Its own file cannot hold it, since an empty block has none. The file is not synced, so a power loss just after the deletion can lose it.
 
-**Cost.** An import of many months into a running, empty site screens days that then expire, up to 32 million values.
+**Cost.** An import of many months into a running, empty site screens days that then expire, up to 32 million values. A start tries to open one more file per block.
 
 **Test.** tests/worker/test_history_queue.py: `test_undo_that_is_followed_in_parts_keeps_a_lasting_fault_masked`. The script is `recovery/undone_deletion_unmasks_fault.py`.

@@ -272,14 +272,9 @@ def test_stopped_builder_is_replaced(store, monkeypatch):
     site.check_history()
 
 
-RESTART_MARK = pytest.mark.xfail(
-    strict=True, raises=KeyError, reason="WK13: only the worker's memory has the needed rebuild"
-)
-
-
 @pytest.mark.parametrize(
     ("has_live_feed", "is_restarted"),
-    [(False, False), (True, False), pytest.param(True, True, marks=RESTART_MARK)],
+    [(False, False), (True, False), (True, True)],
 )
 def test_undo_that_is_followed_in_parts_keeps_a_lasting_fault_masked(
     store, has_live_feed, is_restarted

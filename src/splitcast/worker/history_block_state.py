@@ -2,7 +2,9 @@
 
 import math
 import time
+from contextlib import suppress
 from dataclasses import dataclass, field
+from pathlib import Path
 
 import numpy as np
 
@@ -38,6 +40,7 @@ class BlockState:
     has_failed_builder: bool = False  # so the next build runs in the worker
     former_timestamp: int = 0  # its newest reading before a deletion of days, until it is reached
     refill_deadline: float | None = None  # monotonic; set by the first queued rows since then
+    former_path: Path | None = None  # which has `former_timestamp` for the next worker
     needs_save: bool = False
     saved_timestamp: int | None = None  # its latest_timestamp at the last save
     save_time: float = -MIN_SAVE_PERIOD_S  # monotonic
@@ -61,11 +64,21 @@ class BlockState:
             self.refill_deadline or -math.inf
         )
 
+    def load_former_timestamp(self) -> None:
+        """An undo may be in progress. From now on, the timestamp is saved too."""
+        self.former_path = self.file.index_path.with_suffix(".former")
+        with suppress(OSError, ValueError):
+            self.former_timestamp = int(self.former_path.read_bytes())
+            self.observe_queued_rows()
+
     def observe_replacement(self, block: History, other: History, window: range) -> None:
         """Remember the newest reading of `block` if `other` lacks over a day before it."""
         latest = block.latest_timestamp or 0
         if latest >= window.start and (other.latest_timestamp or 0) < latest - DAY_S:
             self.former_timestamp, self.refill_deadline = max(self.former_timestamp, latest), None
+            if self.former_path:
+                with suppress(OSError):
+                    self.former_path.write_bytes(b"%d" % self.former_timestamp)
 
     def observe_queued_rows(self) -> None:
         if self.former_timestamp and self.refill_deadline is None:
@@ -78,6 +91,10 @@ class BlockState:
         """
         if self.former_timestamp and (latest or 0) >= self.former_timestamp - DAY_S:
             self.needs_build, self.former_timestamp = True, 0
+            if self.former_path:
+                self.file.delete_files()  # first, so that a restart builds it too
+                with suppress(OSError):
+                    self.former_path.unlink()
 
     def find_lacking_index(self, indexes: range) -> int | None:
         """Return the first of the chunks `indexes` whose change may not be screened yet."""

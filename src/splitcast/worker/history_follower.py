@@ -87,6 +87,8 @@ class StoreFollower:
                 if block not in self.states:
                     file = HistoryFile(self.state_directory, block, self.is_read_only)
                     self.states[block], block.is_loaded = BlockState(file), False
+                    if not self.is_read_only:
+                        self.states[block].load_former_timestamp()
                     block.saving_method = WeakMethod(self._request_save)
                     block.declare_annotations(history.annotations)
             self.prepared_history = history
