@@ -6,9 +6,9 @@ import pytest
 
 from splitcast.ingest.parser import create_site_parser
 from splitcast.ingest.samples.source import Source
-from splitcast.sources import mqtt_digests
+from splitcast.sources import http_source, mqtt_digests
 from tests.sources.test_directory_and_mqtt_sources import format_csv, read_all_files, write_file
-from tests.sources.test_http_source import create_mapping, list_codes
+from tests.sources.test_http_source import create_mapping, get_query, list_codes
 from tests.sources.test_split_lanes import format_lanes
 from tests.support.feed_servers import format_reply, needs_mosquitto, run_broker, run_feed_server
 from tests.support.readings import START, create_configuration
@@ -113,6 +113,22 @@ def test_text_ends_the_csv_pages_unless_it_is_an_error(
         site.start_source(mapping, url=feed.url + "/?{{" + placeholder + "}}")
         assert list_codes(site.run_poll()) == codes
     assert len(site.get_flows()) == (0 if codes else page_count)
+
+
+def test_usual_end_text_closes_a_gap_without_readings(site, wall_clock, monkeypatch):
+    def answer_request(request):
+        page, since, until = (int(text) for text in get_query(request).values())
+        has_reading = page == 1 and since <= wall_clock.now - 60 <= until
+        return format_reply(f"id,t,n\na,{until - 60},5\n" if has_reading else "No records found\n")
+
+    monkeypatch.setattr(http_source, "MAX_LIVE_BACKLOG_READING_COUNT", 0)
+    with run_feed_server(answer_request) as feed:
+        url = feed.url + "/?page={{page}}&since={{since:unix}}&until={{now:unix}}"
+        for wall_clock.now in (START + 60, START + 18_000):
+            site.start_source(create_mapping(format="csv", records="@"), url=url, overlap=300)
+            poll = site.run_poll()
+        assert list_codes(poll) == ["source_behind"]
+        site.run_polls(lambda poll: not poll.errors)
 
 
 def test_text_that_differs_from_the_usual_last_page_is_an_error(site):

@@ -111,7 +111,7 @@ class CatchUp:
                     piece_count, newest = piece_count + 1, max(newest, poll.find_newest_timestamp())
                     self._save_progress(poll, self.progress)
                     yield poll
-            if fetcher.is_end_uncertain and not self._confirm_empty_body(start, end):
+            if fetcher.is_end_uncertain and not self._confirm_empty_body(start, end, fetcher):
                 failed = [(start, end)]
             elif start < newest < end - self._interval_s:  # the feed may limit the rows of a reply
                 remaining.insert(0, (newest, end))
@@ -127,7 +127,7 @@ class CatchUp:
             self._empty_windows.clear()
         yield poll
 
-    def _confirm_empty_body(self, start: int, end: int) -> bool:
+    def _confirm_empty_body(self, start: int, end: int, fetcher: PageFetcher) -> bool:
         """Return whether the window has kept its empty body while the feed sent new readings."""
         now, timestamp = time.monotonic(), self.progress.timestamp
         windows = self._empty_windows.items()
@@ -135,6 +135,8 @@ class CatchUp:
             self._empty_windows[start, end] = now, timestamp
             return False
         if now - first[0] >= EMPTY_BODY_DURATION_S and timestamp > first[1]:
+            if fetcher.request_count > 1:
+                self._reader.end_page = b"", now
             return True
         self._retry_time = now + min(
             max(now - first[0], MIN_RETRY_DELAY_S), EMPTY_BODY_RETRY_DELAY_S

@@ -188,7 +188,7 @@ class PageFetcher:
             is_ordinary = self.request_count > 1 and reader.end_page[0] == b""
             self.is_end_uncertain = summary.is_blank and self._must_be_complete and not is_ordinary
             if not summary.names <= (set() if is_list_expected else reader.page_names):
-                if previous_count and self._is_end_text(download, previous_count):
+                if self._is_end_text(download, previous_count):
                     self._has_end_text = True
                     return
                 message = (
@@ -217,6 +217,8 @@ class PageFetcher:
         min_age_s = max(MIN_END_TEXT_AGE_S, 10 * (self._settings.every or 0))
         if time.monotonic() - end_time < min_age_s:
             return text == end_text
+        if not previous_count:
+            return False
 
         def fetch_neighbor(distance: int) -> Download | None:
             page, offset = values["page"] + distance, values["offset"] + distance * previous_count
