@@ -67,6 +67,35 @@ That one, on a Xeon VM, had a p99 of 2.1 s, 2.7% errors and 13% of the neighbors
 **A regression is not excluded,** since the commits were not alternated: a run takes 11 minutes of the whole machine. The unchanged generator also became costlier and late, which points at the host,
 and the reconnecting clients' handshakes are part of the servers' time. Against that, 1,000 equal sites took [5 to 7% more cores](idle-measurements-0.7.0.md) than with 4e66b3e4 in two alternating pairs.
 
+## Before the work on overload: a649edff
+
+The command above, on a 32-vCPU AMD EPYC VM (Zen 5) that ran nothing else, but whose host withheld 2.2 of the 16 cores under load. The run **failed** the service level, with no violation in 12.0 million responses.
+It had a p99 of 2,175 ms and 1.7% errors. Forecasts used 27% of the neighbors, the slowest site kept 10% of its updates, 139 of 1,157 posts failed, and the hub once had only 2% of its connections.
+
+| | Measured | Limit | How the limit is counted |
+|---|---|---|---|
+| Cores for the load | 14.5, saturated | About 8.6 | As above |
+| Cores without requests | 5.5 | 1.6 | The compiled arithmetic, as above |
+| First start, until all sites are joint and have every block | 123 s | 72 s | As above |
+
+| Requests, ms | Median | p99 | p99.9 | Why the slowest were slow |
+|---|---|---|---|---|
+| All | 24 | 2,175 | 2,605 | The hub's servers waited for a core 3.4 times as long as they ran. Its clients timed out, and reconnected. |
+
+| Mean cores or threads, of 16 cores | The first minute of the start | The feed alone | The load |
+|---|---|---|---|
+| Computing: user code | 13.6 | 4.2 | 9.0 |
+| The kernel and its network stack | 1.9 | 0.9 | 4.3 |
+| Idle with a disk request pending; idle | 0; 0 | 0.6; 6.8 | 0; 0.4 |
+| Withheld by the host | 0.5 | 3.6 | 2.2 |
+| 399 sites' servers: running; waiting for a core | 0.4; 0.3 | 0.3; 0.1 | 8.2; 67 |
+| 399 workers: running; waiting for a core | 17; 256, on 32 cores | 4.4; 2.7 | 3.9; 259 |
+| The hub's servers: running; waiting for a core | 0; 0 | 0; 0 | 1.8; 6.2 |
+| The hub's worker: running; waiting for a core | 0.25; 0.09 | 0.92; 0.03 | 0.39; 1.2 |
+
+The start's phases by site were not extracted in this run. The machine is busy, and the wrong work waits: two thirds of the workers are in the run queue at any time, and the hub's worker gets 42% of what it needs.
+So three things are needed: a bound on the servers' share, a hub whose clients do not time out together, and less work without requests.
+
 ## What stands in the way
 - **The servers.** At the measured 98 to 139 µs, 100,000 requests/s take 10 to 14 cores here. They cost about what nginx costs for a fixed body, most of it in the kernel and OpenSSL, so the product's own code has little left to give.
   With 6.6 cores for the sites without requests, 16 cores of this processor have no slack.
