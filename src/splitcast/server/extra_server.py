@@ -27,6 +27,7 @@ from splitcast.ipc.shared_record import SharedRecord
 from splitcast.region.manifest import Manifest
 from splitcast.server.api_server import ApiServer
 from splitcast.server.configuration_watcher import ConfigurationWatcher
+from splitcast.server.poll_pacer import PollPacer
 from splitcast.server.server_interfaces import (
     ExtraServerArguments,
     ExtraServerInterface,
@@ -236,6 +237,7 @@ class ExtraServer(ExtraServerInterface):
         if self._hold:  # a change since the call
             api.hold_requests(self._hold)
         api.router.render_default_layout()  # before any client can wait for it
+        api.router.stalls.on_tick = PollPacer(api).update_period
         self._listener = api.start(socket.socket(fileno=arguments.listener_descriptor))
         channel.add_target(self)
         channel.send_notification(MainServerInterface.report_start)

@@ -1,8 +1,11 @@
-"""Anonymous files in memory."""
+"""Files in memory."""
 
 import ctypes
 import os
 import resource
+from pathlib import Path
+
+SHARED_MEMORY_DIRECTORY = Path("/dev/shm")  # writable for any user, also under the systemd unit
 
 
 def create_memory_file(name: str, size: int = 0) -> int:

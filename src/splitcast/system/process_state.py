@@ -2,6 +2,7 @@
 
 import os
 import time
+import weakref
 from contextlib import suppress
 from pathlib import Path
 
@@ -16,6 +17,26 @@ def inspect_process(pid: int) -> tuple[set[bytes], float]:
             tick_count += int(fields[11]) + int(fields[12])
         return states, tick_count / os.sysconf("SC_CLK_TCK")
     return {b"R"}, 0.0
+
+
+class SchedulerStatistics:
+    """For how long a process's main thread runs and waits for a CPU. It keeps its file open."""
+
+    def __init__(self, pid: int) -> None:
+        self.pid, self._descriptor = pid, os.open(f"/proc/{pid}/schedstat", os.O_RDONLY)
+        weakref.finalize(self, os.close, self._descriptor)
+        self.sample_time, self._times_ns = time.monotonic(), self._read_times_ns()
+
+    def measure_shares(self) -> tuple[float, float]:
+        """Return both as shares of the time since the last call. A wait counts once it ends."""
+        previous_time, (run_ns, wait_ns) = self.sample_time, self._times_ns
+        self.sample_time, self._times_ns = time.monotonic(), self._read_times_ns()
+        elapsed_ns = 1e9 * (self.sample_time - previous_time)
+        return (self._times_ns[0] - run_ns) / elapsed_ns, (self._times_ns[1] - wait_ns) / elapsed_ns
+
+    def _read_times_ns(self) -> tuple[int, int]:
+        fields = os.pread(self._descriptor, 100, 0).split()
+        return int(fields[0]), int(fields[1])
 
 
 class ProgressWatchdog:

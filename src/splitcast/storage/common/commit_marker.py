@@ -14,8 +14,9 @@ from pathlib import Path
 from splitcast.errors import CorruptStoreError
 from splitcast.settings.site_configuration import IDENTITY_FILE, NEXT_IDENTITY_FILE
 from splitcast.storage.common.checksums import add_checksum, verify_checksum
+from splitcast.system.memory_file import SHARED_MEMORY_DIRECTORY
 
-WITNESS_DIRECTORY = Path("/dev/shm")  # writable for any user, also under the systemd unit
+WITNESS_DIRECTORY = SHARED_MEMORY_DIRECTORY
 
 MARKER_FILE = "commit.mdb"
 FORMAT_VERSION = 1
