@@ -2,11 +2,13 @@
 
 import os
 import random
+import resource
 import signal
 import threading
 import time
 from contextlib import ExitStack, closing, contextmanager
 from datetime import UTC, datetime
+from types import SimpleNamespace
 from unittest.mock import Mock, patch
 
 import numpy as np
@@ -236,19 +238,28 @@ def test_start_loads_every_file_after_a_long_import_for_one_detector(store, monk
     site.check_history()
 
 
-UNSAVED_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="WK15: only a save verifies a mapped file"
+UNNOTICED_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="WK15: another process has read the damaged pages"
 )
 
 
-@pytest.mark.parametrize("is_saved", [True, pytest.param(False, marks=UNSAVED_MARK)])
-def test_damage_to_a_mapped_file_gets_no_checksum(store, is_saved):
+@pytest.mark.parametrize(
+    "event", ["save", "write", "major_fault", pytest.param("none", marks=UNNOTICED_MARK)]
+)
+def test_damage_to_a_mapped_file_gets_no_checksum(store, monkeypatch, event):
+    usage = SimpleNamespace(ru_majflt=0)
+    monkeypatch.setattr(resource, "getrusage", lambda _: usage)
+    for name in ("MIN_VERIFICATION_PAUSE_S", "VERIFICATION_PAUSE_FACTOR"):
+        monkeypatch.setattr(history_queue, name, 0)
     site = Site(store)
     for path in site.list_files():
         if path.suffix == ".data":
+            status = path.stat()
             with path.open("r+b") as file:
-                file.write(bytes(path.stat().st_size // 2))
-    for block in site.loader.history.blocks if is_saved else ():
+                file.write(bytes(status.st_size // 2))
+            os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns + (event == "write") * 10**9))
+    usage.ru_majflt += event == "major_fault"
+    for block in site.loader.history.blocks if event == "save" else ():
         block.save_readings()
     site.follow_store()
     site.check_history()

@@ -16,6 +16,7 @@ import io
 import mmap
 import os
 import pickle
+import resource
 import shutil
 from collections import defaultdict
 from contextlib import suppress
@@ -96,6 +97,7 @@ class HistoryFile:
         self.index_path = self._data_path.with_suffix(".index")
         self._mapped: tuple[io.FileIO, _Index] | None = None
         self._replaced_stamp: tuple[int, int] | None = None
+        self._verified_stamp: tuple[int, int] | None = None  # see `may_be_damaged`
 
     def verify_files(self, block: History) -> VerifiedFile | None:
         """Return None unless they are valid for `block`. It hardly needs the GIL."""
@@ -129,14 +131,19 @@ class HistoryFile:
         except OSError:
             return None
         block.exchange_readings(lambda _: readings)
-        self._mapped = file, index
+        self._mapped, self._verified_stamp = (file, index), _read_damage_stamp(file)
         return index.chunk_digests
+
+    def may_be_damaged(self) -> bool:
+        """Return whether the mapped pages can have changed since their last verification."""
+        return bool(self._mapped and _read_damage_stamp(self._mapped[0]) != self._verified_stamp)
 
     def is_mapping_intact(self) -> bool:
         """Call it before a save or a copy, either of which would give damage a new checksum."""
         if self._mapped is None:
             return True
         file, index = self._mapped
+        self._verified_stamp = _read_damage_stamp(file)
         return _verify_extents(file, [*index.ring_extents, *index.other_extents])
 
     def save_readings(self, block: History, chunk_digests: ChunkDigests) -> None:
@@ -146,7 +153,7 @@ class HistoryFile:
             if block.needs_reload:  # the readings are not those of its key
                 return readings
             file, index = self._write_files(self._compute_key(block), readings, chunk_digests)
-            self._mapped = file, index
+            self._mapped, self._verified_stamp = (file, index), _read_damage_stamp(file)
             return _map_readings(file, index, block.grid)
 
         if self._is_read_only:
@@ -304,6 +311,14 @@ def _map_readings(file: io.FileIO, index: _Index, grid: TimeGrid) -> ScreenedRea
     readings: ScreenedReadings = _Unpickler(index, memory, grid).load()
     index.content = b""
     return readings
+
+
+def _read_damage_stamp(file: io.FileIO) -> tuple[int, int] | None:
+    """A cached page changes only by a write, or if a major fault reads it from the disk again."""
+    with suppress(OSError):
+        fault_count = resource.getrusage(resource.RUSAGE_SELF).ru_majflt
+        return os.fstat(file.fileno()).st_mtime_ns, fault_count
+    return None
 
 
 def _verify_extents(file: io.FileIO, extents: list[_Extent]) -> bool:

@@ -6,7 +6,7 @@ one piece, and a correction of today does not wait for the screening of an impor
 - Changed chunks are compared with their blocks. The differing rows become pending.
 - Pending rows within a day of a block's newest reading are screened in place, and others in a copy.
 - A block that has lost a reading, has no valid file or gets very many readings is built again.
-- A block is saved when it is due.
+- A block is saved when it is due, and its file is verified when it may have been damaged.
 """
 
 import logging
@@ -22,6 +22,7 @@ from splitcast.schema.time_grid import DAY_S
 from splitcast.storage.readings.chunks import CHUNK_INTERVALS
 from splitcast.system.foreground import MIN_TURN_COUNT, pause_between_items, yield_to_foreground
 from splitcast.system.threads import pause_thread
+from splitcast.worker.history_block_state import BlockState
 from splitcast.worker.history_builder import (
     BATCH_BLOCK_COUNT,
     MAX_PROCESS_COUNT,
@@ -46,6 +47,8 @@ PAUSE_FACTOR, MAX_PAUSE_S = 1.0, 0.25
 MAX_PENDING_VALUE_COUNT = 32_000_000  # the blocks with more are built again
 MIN_PARALLEL_READING_COUNT = 20_000_000  # fewer take a few seconds in one process
 LOADING_THREAD_COUNT = 4
+# Short of memory, every file may be damaged all the time. Verifying them then takes 1% of the time.
+MIN_VERIFICATION_PAUSE_S, VERIFICATION_PAUSE_FACTOR, VERIFICATION_TURN_S = 5.0, 100, 0.05
 
 Verifications = dict[History, Future[VerifiedFile | None]]
 
@@ -62,6 +65,8 @@ class HistoryQueue:
         # By whether the rows are near: the blocks that have had a whole pass of the comparison.
         self._ready_blocks: dict[bool, dict[History, None]] = {True: {}, False: {}}
         self._leaves_pauses = False
+        self._verification_time = time.monotonic() + MIN_VERIFICATION_PAUSE_S
+        self._verified_index = 0  # of the block that was verified last
 
     def run_pieces(
         self,
@@ -81,6 +86,7 @@ class HistoryQueue:
             partial(self._compare_chunks, False),
             partial(self._screen_ready_blocks, False),
             self._save_due_blocks,
+            self._verify_mapped_files,
         ]
         lanes = lanes if includes_past else lanes[:3]
         passes: dict[int, Iterator[None]] = {}  # by the index of the lane
@@ -313,14 +319,28 @@ class HistoryQueue:
                 self._save_block(block)
                 yield
 
+    def _verify_mapped_files(self) -> Iterator[None]:
+        if (start_time := time.monotonic()) < self._verification_time:
+            return
+        blocks, duration_s = self._follower.history.blocks, 0.0
+        for index in range(self._verified_index + 1, self._verified_index + 1 + len(blocks)):
+            state = self._states[blocks[index % len(blocks)]]
+            if not state.is_outdated and state.file.may_be_damaged():
+                _verify_mapping(state)
+                self._verified_index = index % len(blocks)
+                if (duration_s := time.monotonic() - start_time) > VERIFICATION_TURN_S:
+                    break
+        pause_s = max(VERIFICATION_PAUSE_FACTOR * duration_s, MIN_VERIFICATION_PAUSE_S)
+        self._verification_time = time.monotonic() + pause_s
+        if duration_s:
+            yield
+
     def _save_block(self, block: History) -> None:
         """A block that cannot be saved stays in memory, and is built again at the next start."""
         state, blocks = self._states[block], self._follower.history.blocks
         state.saved_timestamp, state.save_time = block.latest_timestamp, time.monotonic()
         state.needs_save = False
-        if not state.file.is_mapping_intact():
-            logger.warning("history file damaged", extra={"path": str(state.file.index_path)})
-            state.needs_build = True
+        if not _verify_mapping(state):
             return
         try:
             digests = self._follower.read_loaded_digests([block])
@@ -334,3 +354,11 @@ class HistoryQueue:
             state.has_failed_save = False
             if len(blocks) > 1 and not self._follower.is_read_only:  # one is quickly built
                 state.file.sync_files()
+
+
+def _verify_mapping(state: BlockState) -> bool:
+    """Return whether the block's file is intact. Otherwise the block is built again."""
+    if not (is_intact := state.file.is_mapping_intact()):
+        logger.warning("history file damaged", extra={"path": str(state.file.index_path)})
+        state.needs_build = True
+    return is_intact
