@@ -145,6 +145,8 @@ def test_gathered_rows_equal_numpy_for_every_16_bit_value(target, width):
     halves = codes.view(np.float16)
     expected = halves[indexes].astype(np.float32)
     np.testing.assert_array_equal(gather_rows(halves, indexes, 1, target), expected, strict=True)
+    floats = halves.astype(np.float32)
+    np.testing.assert_array_equal(gather_rows(floats, indexes, 1, target), expected, strict=True)
     expected = np.where(codes == 0xFFFF, np.nan, codes / np.float32(60))[indexes]
     np.testing.assert_array_equal(gather_rows(codes, indexes, 60, target), expected, strict=True)
     assert gather_rows(codes, indexes[:, :0], 1, target).shape == (2, 0, width)

@@ -66,9 +66,7 @@ def test_preparing_an_origin_screens_each_block_and_keeps_the_served_corrections
     assert_array_equal(np.flatnonzero((second.values != first.values).any(axis=1)), sorted(columns))
     encoding = predict_hub(model, history, encoding.origin + INTERVAL_S, block_limit=1)[0]
     assert encoding.is_complete and calls["read"] == len(history.blocks)
-    assert_array_equal(
-        np.flatnonzero(encoding.live.joined_corrections[0].any(axis=1)), sorted(columns)
-    )
+    assert_array_equal(encoding.live.joined_corrections[0], sorted(columns))
 
 
 def test_latest_reading_waits_for_the_last_corrected_detector(hub, monkeypatch):

@@ -51,8 +51,11 @@ def test_only_the_online_member_lacks_a_dead_detector_in_rows_before_its_failure
     expected, unchanged = read_inputs(reader, origin)
     sent, trained = read_inputs(reader, origin, hides_dead=True)
     assert unchanged is expected
-    for field in fields(sent):
-        assert_array_equal(getattr(sent, field.name), getattr(expected, field.name), field.name)
+    for name in {field.name for field in fields(sent)} - {"day_features", "day_values"}:
+        assert_array_equal(getattr(sent, name), getattr(expected, name), name)
+    assert sent.day_features.size == sent.day_values.size == 0
+    assert_array_equal(trained.day_values[..., ::2], expected.day_values[..., ::2])
+    assert (trained.day_features[..., 1] != expected.day_features[..., 1]).any()
     assert trained.has_reading[0].any(axis=0).tolist() == [True, False, True]
     assert_array_equal(trained.features[..., ::2], expected.features[..., ::2])
     assert trained.has_label.all()

@@ -6,5 +6,4 @@ foreign call. The table refers to the `loops`, which are the same for every netw
 `codegen` generates their machine code once per machine, and `machine_code` caches and loads it.
 `program_cache` keeps the tables of the `shared_functions` for a site's next start.
 `gather` and `row_loops` call single loops without a trace.
-`gather` runs the one loop that needs no trace.
 """

@@ -368,7 +368,7 @@ def emit_gather(builder: LoopBuilder, dtype: str, lanes: int) -> None:
     divisor, _, row_count, column_count = builder.load_words(builder.function.args[0], 1, 4)
     output, source, indexes = load_operands(builder, 3)
     last_row, last_column = builder.sub(row_count, WORD(1)), builder.sub(column_count, WORD(lanes))
-    kind = get_vector_type("f4", lanes)
+    kind, item_size = get_vector_type("f4", lanes), WORD(int(dtype[1]))
     divisors = builder.insert_element(kind(None), builder.sitofp(divisor, FLOAT), WORD(0))
     divisors = builder.broadcast(divisors, lanes)
 
@@ -380,15 +380,15 @@ def emit_gather(builder: LoopBuilder, dtype: str, lanes: int) -> None:
     with builder.repeat(WORD(0), row_count) as row:
         current, later = locate_row(row), locate_row(builder.add(row, WORD(PREFETCH_ROW_COUNT)))
         results = builder.advance(output.pointer, row, output.row_stride)
-        builder.prefetch(builder.advance(later, builder.sub(column_count, WORD(1)), WORD(2)))
+        builder.prefetch(builder.advance(later, builder.sub(column_count, WORD(1)), item_size))
         with builder.repeat(WORD(0), column_count, lanes) as first_column:
             column = builder.call_intrinsic("smin", first_column, last_column)
-            builder.prefetch(builder.advance(later, column, WORD(2)))
-            stored = builder.load_vector(builder.advance(current, column, WORD(2)), "u2", lanes)
-            bits = builder.zext(stored, get_vector_type("i4", lanes))
+            builder.prefetch(builder.advance(later, column, item_size))
+            values = builder.load_vector(builder.advance(current, column, item_size), dtype, lanes)
             if dtype == "f2":
-                values = builder.convert_halves(bits)
-            else:
+                values = builder.convert_halves(builder.zext(values, get_vector_type("i4", lanes)))
+            elif dtype == "u2":
+                bits = builder.zext(values, get_vector_type("i4", lanes))
                 is_missing = builder.icmp_signed("==", bits, fill_vector(bits, 0xFFFF))
                 values = builder.fdiv(builder.sitofp(bits, kind), divisors)
                 values = builder.select(is_missing, fill_vector(values, math.nan), values)

@@ -1,6 +1,6 @@
-"""Reads scattered rows of a table of 16-bit values as float32, in one pass with prefetching.
+"""Reads scattered rows of a table as float32, in one pass with prefetching.
 
-NumPy needs up to six passes for that, and converts float16 one value at a time.
+For 16-bit values, NumPy needs up to six passes, and converts float16 one value at a time.
 """
 
 import struct
@@ -32,8 +32,8 @@ def gather_rows(
 ) -> Floats:
     """Return `values[indexes]` as float32. No index is checked, and none may be negative.
 
-    `values` [row, column] is float16 or uint16. The latter is divided by `divisor`, and its highest
-    value stands for NaN.
+    `values` [row, column] is float32, float16 or uint16. The last is divided by `divisor`, and its
+    highest value stands for NaN.
     """
     width = values.shape[1]
     result = np.empty((*indexes.shape, width), np.float32)
@@ -42,7 +42,7 @@ def gather_rows(
         table = _pack_instruction(
             *(loop_index, divisor, 1, indexes.size, width),
             *(0, 0, 0, 4 * width, 4),
-            *(1, 0, 0, 2 * width, 2),
+            *(1, 0, 0, values.itemsize * width, values.itemsize),
             *(2, 0, 0, 8, 0),
             *(0, 0, 0, 0, 0),
         )

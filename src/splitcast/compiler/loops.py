@@ -52,7 +52,7 @@ class Target(NamedTuple):
         ]
         gathers = [
             Loop("gather", (dtype,), lane_count)
-            for dtype in ("f2", "u2")
+            for dtype in ("f4", "f2", "u2")
             for lane_count in self.list_lane_counts()
         ]
         return elementwise + transpositions + products + gathers

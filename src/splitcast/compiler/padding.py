@@ -5,6 +5,7 @@ A trace takes up to 30 ms, and the blocks of a large site have 80 different widt
 
 import numpy as np
 
+from splitcast.compiler.trace import get_address
 from splitcast.schema.arrays import Floats
 
 MAX_UNPADDED_WIDTH, WIDTH_STEP = 64, 16
@@ -22,3 +23,22 @@ def pad_columns(values: Floats, fill_value: float) -> Floats:
     padded = np.empty((*values.shape[:-1], padded_width), np.float32)
     padded[..., :width], padded[..., width:] = values, fill_value
     return padded
+
+
+def allocate_padded(shape: tuple[int, ...]) -> Floats:
+    """Return an uninitialized float32 array of `shape`, which `get_padded` need not copy."""
+    padded = np.empty((*shape[:-1], compute_padded_width(shape[-1])), np.float32)
+    padded[..., shape[-1] :] = 1
+    return padded[..., : shape[-1]]
+
+
+def get_padded(values: Floats) -> Floats:
+    """Like `pad_columns` with any fill value. It copies no array that is a padded one's start."""
+    base, shape = values.base, (*values.shape[:-1], compute_padded_width(values.shape[-1]))
+    if (
+        isinstance(base, np.ndarray)
+        and (base.shape, base.strides, base.dtype.str) == (shape, values.strides, "<f4")
+        and get_address(base) == get_address(values)
+    ):
+        return base
+    return pad_columns(values, 1)

@@ -86,6 +86,7 @@ class History:
         self._periods: frozenset[Period] = frozenset()
         self._readings = ScreenedReadings(parameters, self.grid, self.nearby)
         self._health: tuple[object, FeedHealth] | None = None
+        self._observed_days: tuple[int, float] | None = None  # with its version
         self._write_lock = threading.RLock()
         self.copy_lock = threading.RLock()  # held while a copy is screened; before _write_lock
         self._concurrent_writes: list[_Rows] | None = None  # which the current copy lacks
@@ -292,7 +293,7 @@ class History:
             self._end_deferral()
             self._readings, self._has_input = exchange(self._readings), True
             latest_row, self._health = self._readings.targets.latest_row, None
-            self.past_results = {}
+            self.past_results, self._observed_days = {}, None
             self.latest_timestamp = latest_row * self.grid.interval_s if latest_row >= 0 else None
 
     @property
@@ -366,10 +367,6 @@ class History:
         ring = self._readings.means.get(quantity)  # another thread may have replaced the readings
         return ring or Ring(1, len(self.detector_ids), np.float32)
 
-    def get_hour_mean_ring(self) -> Ring:
-        """Return the ring of read_hour_means, by the last bin of each hour. Do not write to it."""
-        return self._readings.hour_means
-
     def read_usable_rows(self, rows: Integers, quantity: Quantity) -> Floats:
         """Return [*rows.shape, D]: the readings that read_means averages, and otherwise NaN."""
         return self._readings.read_usable_rows(rows, quantity)
@@ -379,7 +376,7 @@ class History:
 
         Times are rounded down to a multiple of bin_s. NaN if under half of the bins are usable.
         """
-        return self._readings.hour_means.read_rows(end_times // self.grid.bin_s - 1)
+        return self._readings.hour_means.read_floats(end_times // self.grid.bin_s - 1)
 
     def sample_window(
         self, quantity: Quantity, read_means: Callable[[Integers, Quantity], Floats] | None = None
@@ -427,7 +424,10 @@ class History:
 
     def get_observed_days(self) -> float:
         """Return the days of usable readings of the detector that has the most."""
-        return float(self._readings.get_observed_days().max())
+        version, entry = self.version, self._observed_days
+        if entry is None or entry[0] != version:
+            entry = self._observed_days = version, float(self._readings.get_observed_days().max())
+        return entry[1]
 
     def get_mean_values(self) -> Floats:
         """Return [D]: the mean usable reading of the window, NaN if there is none."""

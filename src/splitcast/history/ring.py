@@ -1,8 +1,6 @@
 """A ring buffer of per-detector values, addressed by row number (timestamp // interval_s)."""
 
 import threading
-from collections import defaultdict
-from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -75,13 +73,11 @@ class Ring:
         return _decode_values(stored, denominator) if denominator else stored
 
     def read_floats(self, rows: Integers | range) -> Floats:
-        """Like `read_rows`, but as float32 whatever the ring's dtype."""
+        """Like `read_rows`, but as float32 even if the ring's dtype is float16."""
         with self._lock:
             if isinstance(indices := self._find_indices(rows), slice):
                 indices = np.arange(indices.start, indices.stop)
-            if self._values.itemsize == 2:
-                return gather_rows(self._values, indices, self._denominator)
-            return self._values.take(indices, axis=0).astype(np.float32, copy=False)
+            return gather_rows(self._values, indices, self._denominator)
 
     def find_last_rows(self, rows: range, columns: Integers) -> Integers:
         """Return, for each of columns, the last of rows that has a value of 0 or more, or -1."""
@@ -133,41 +129,8 @@ class Ring:
             if is_inside and start + len(rows) < len(self._values):
                 return slice(start, start + len(rows))
             rows = np.arange(rows.start, rows.stop)
-        return self._find_row_indices(rows)
-
-    def _find_row_indices(self, rows: Integers) -> Integers:
         ages, fill_index = (self.latest_row - rows).view(np.uint64), len(self._values) - 1
         return np.where(ages < fill_index, rows % self.capacity, fill_index)
-
-
-def gather_columns(rings: Sequence[Ring], rows: Integers, columns: Sequence[Integers]) -> Floats:
-    """Return [*rows.shape, all columns]: the given columns of each ring, as float32.
-
-    The rings have one capacity. This costs far less than a read of each.
-    """
-    indices: dict[int, Integers] = {}  # by latest_row
-    offsets: dict[tuple[int, int], Integers] = {}  # of those in a flat array, and by its width
-    parts: defaultdict[int, list[NDArray[Any]]] = defaultdict(list)  # by denominator
-    positions: defaultdict[int, list[int]] = defaultdict(list)
-    count = 0
-    for ring, ring_columns in zip(rings, columns, strict=True):
-        with ring._lock:
-            width, latest_row = ring._values.shape[1], ring.latest_row
-            if (ring_offsets := offsets.get((latest_row, width))) is None:
-                if latest_row not in indices:
-                    indices[latest_row] = ring._find_row_indices(rows.ravel())
-                ring_offsets = offsets[latest_row, width] = indices[latest_row] * width
-            values, denominator = ring._values.ravel(), ring._denominator
-            for column in ring_columns.tolist():  # `take` is faster than an index of two axes
-                parts[denominator].append(values[column:].take(ring_offsets))
-                positions[denominator].append(count)
-                count += 1
-    gathered = np.empty((count, rows.size), np.float32)
-    for denominator, items in parts.items():
-        stored = np.array(items)
-        decoded = _decode_values(stored, denominator) if denominator else stored
-        gathered[positions[denominator]] = decoded
-    return np.ascontiguousarray(gathered.T).reshape(*rows.shape, count)
 
 
 def _decode_values(codes: NDArray[np.uint16], denominator: int) -> Floats:

@@ -8,9 +8,10 @@ The encoder returns the same object for a part that has not changed. So shared m
 the servers' rendering all cost only as much as the change. journal/publication.md has the figures.
 """
 
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
 from operator import attrgetter
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec import Raw, Struct, msgpack
@@ -122,6 +123,15 @@ class Content:
         )
 
 
+class _EncodedBlock(NamedTuple):
+    """The fields of a `Block`, each of which is encoded again only if it changes."""
+
+    rows: Integers
+    arrays: list[bytes | None]  # in the order of ARRAY_NAMES
+    flagged_ids: dict[str, set[str]]
+    flags: dict[str, Raw]  # the sorted `flagged_ids`
+
+
 class ContentEncoder:
     """Encodes successive forecasts. Their arrays and flags must not be modified afterwards."""
 
@@ -130,6 +140,7 @@ class ContentEncoder:
         self._summary_fields: tuple[Any, ...] = ()
         self._object_ids: list[int] = []  # valid, since `_forecast` keeps the objects alive
         self._parts: Parts = ()
+        self._blocks: list[_EncodedBlock] = []
 
     def encode_content(self, forecast: Forecast) -> Parts:
         """Return the previous result itself if only the steps have changed."""
@@ -143,70 +154,73 @@ class ContentEncoder:
 
     def _encode_changes(self, forecast: Forecast) -> None:
         previous, parts = self._forecast, list(self._parts)
-        if previous and _has_same_blocks(previous, forecast):
-            changed_blocks = self._find_changed_values(previous, forecast)
-            changed_blocks |= self._update_flags(previous.detector_flags, forecast.detector_flags)
-        else:
-            parts = [b"", self._set_blocks(forecast), *(b"" for _ in self._block_rows)]
-            self._update_flags({}, forecast.detector_flags)
-            changed_blocks = set(range(len(self._block_rows)))
+        if not (previous and _has_same_blocks(previous, forecast)):
+            table = self._set_blocks(forecast)
+            previous, parts = None, [b"", table, *[b""] * len(self._blocks)]
+        old_flags = previous.detector_flags if previous else {}
+        changed_blocks = self._update_flags(old_flags, forecast.detector_flags)
+        old_arrays = _get_arrays(previous) if previous else [None] * len(ARRAY_NAMES)
+        for index, (old, new) in enumerate(zip(old_arrays, _get_arrays(forecast), strict=True)):
+            if old is not new:
+                changed_blocks.update(self._update_array(index, old, new))
         has_values = not np.isnan(forecast.values).all()
         parts[0] = msgpack.encode((*_get_summary_fields(forecast), has_values))
         for index in changed_blocks:
-            parts[2 + index] = self._encode_block(forecast, index)
+            _, arrays, flagged_ids, flags = self._blocks[index]
+            named = {x: y for x, y in zip(ARRAY_NAMES, arrays, strict=True) if y is not None}
+            ordered = {x: flags[x] for x in forecast.detector_flags if flagged_ids.get(x)}
+            parts[2 + index] = msgpack.encode((named, ordered))  # a `Block`
         if tuple(parts) != self._parts:
             self._parts = tuple(parts)
 
     def _set_blocks(self, forecast: Forecast) -> bytes:
         """Return the encoded DetectorTable."""
         detector_ids, all_rows = forecast.detector_ids, np.arange(len(forecast.detector_ids))
-        self._block_rows: tuple[Integers, ...] = forecast.block_rows or tuple(
+        block_rows = forecast.block_rows or tuple(
             np.split(all_rows, all_rows[DEFAULT_BLOCK_SIZE::DEFAULT_BLOCK_SIZE])
         )
-        self._rows_by_id = {detector_id: row for row, detector_id in enumerate(detector_ids)}
         self._blocks_by_row = np.empty_like(all_rows)
-        for index, rows in enumerate(self._block_rows):
+        for index, rows in enumerate(block_rows):
             self._blocks_by_row[rows] = index
-        self._block_flags: list[dict[str, set[str]]] = [{} for _ in self._block_rows]
-        block_rows = [rows.astype("<i4").tobytes() for rows in self._block_rows]
-        return msgpack.encode(DetectorTable(detector_ids, block_rows))
+        self._blocks_by_id = dict(zip(detector_ids, self._blocks_by_row.tolist(), strict=True))
+        self._blocks = [_EncodedBlock(x, [None] * len(ARRAY_NAMES), {}, {}) for x in block_rows]
+        encoded_rows = [rows.astype("<i4").tobytes() for rows in block_rows]
+        return msgpack.encode(DetectorTable(detector_ids, encoded_rows))
 
-    def _find_changed_values(self, previous: Forecast, forecast: Forecast) -> set[int]:
-        """Compare the bits, because NaN differs from itself."""
-        differs = np.zeros(forecast.values.shape, np.bool_)
-        for old, new in zip(_get_arrays(previous), _get_arrays(forecast), strict=True):
-            if old is not new:
-                if old is None or new is None:
-                    return set(range(len(self._block_rows)))
-                differs |= _get_bits(old) != _get_bits(new)
-        rows = np.flatnonzero(differs) // len(HORIZONS_MIN)
-        return set(np.flatnonzero(np.bincount(self._blocks_by_row[rows])).tolist())
+    def _update_array(
+        self, name_index: int, old: NDArray[np.float32] | None, new: NDArray[np.float32] | None
+    ) -> Iterator[int]:
+        """Encode the blocks in which `new` differs from `old`, and yield their indexes."""
+        indexes: Iterable[int] = range(len(self._blocks))
+        if old is not None and new is not None and len(self._blocks) > 1:
+            # The bits are compared, because NaN differs from itself.
+            rows = np.flatnonzero(_get_bits(old) != _get_bits(new)) // len(HORIZONS_MIN)
+            indexes = np.flatnonzero(np.bincount(self._blocks_by_row[rows])).tolist()
+        values = None if new is None else new.astype("<f4", copy=False)
+        for index in indexes:
+            block = self._blocks[index]
+            data = None if values is None else values.take(block.rows, 0).tobytes()
+            if data != block.arrays[name_index]:
+                block.arrays[name_index] = data
+                yield index
 
     def _update_flags(self, old: dict[str, list[str]], new: dict[str, list[str]]) -> set[int]:
         """Return the indexes of the blocks whose flags have changed."""
-        changed_blocks = set()
+        changed_blocks = set[int]()
         for flag in old.keys() | new.keys():
-            if (old_ids := old.get(flag, [])) != (new_ids := new.get(flag, [])):
-                for detector_id in set(old_ids).symmetric_difference(new_ids):
-                    index = int(self._blocks_by_row[self._rows_by_id[detector_id]])
-                    flagged_ids = self._block_flags[index].setdefault(flag, set())
-                    flagged_ids ^= {detector_id}
-                    changed_blocks.add(index)
+            old_ids, new_ids = old.get(flag, []), new.get(flag, [])
+            if old_ids is new_ids or old_ids == new_ids:
+                continue
+            changes = defaultdict(set)
+            for detector_id in set(old_ids).symmetric_difference(new_ids):
+                changes[self._blocks_by_id[detector_id]].add(detector_id)
+            for index, detector_ids in changes.items():
+                _, _, flagged_ids, flags = self._blocks[index]
+                detector_ids ^= flagged_ids.get(flag, set())
+                flagged_ids[flag] = detector_ids
+                flags[flag] = Raw(msgpack.encode(sorted(detector_ids)))
+            changed_blocks.update(changes)
         return changed_blocks
-
-    def _encode_block(self, forecast: Forecast, index: int) -> bytes:
-        rows, block_flags = self._block_rows[index], self._block_flags[index]
-        arrays = {
-            name: values.take(rows, 0).astype("<f4", copy=False).tobytes()
-            for name, values in zip(ARRAY_NAMES, _get_arrays(forecast), strict=True)
-            if values is not None
-        }
-        flags = {
-            flag: sorted(flagged_ids)
-            for flag in forecast.detector_flags
-            if (flagged_ids := block_flags.get(flag))
-        }
-        return msgpack.encode(Block(arrays, flags))
 
 
 def _has_same_blocks(first: Forecast, second: Forecast) -> bool:

@@ -8,6 +8,7 @@ from typing import Any, cast
 
 import numpy as np
 
+from splitcast.compiler.padding import get_padded
 from splitcast.compiler.shared_functions import compile_function
 from splitcast.history.baselines import predict_typical
 from splitcast.history.congestion import CONGESTED_RATIO
@@ -72,7 +73,8 @@ _run_trunk = compile_function(_trace_trunk).run
 def run_trunk(
     weights: Weights, inputs: Inputs, attention: Floats, rows: slice = slice(None)
 ) -> MemberInputs:
-    arrays = (getattr(inputs, name)[rows] for name in _TRUNK_FIELDS)
+    day_arrays = map(get_padded, (inputs.day_features, inputs.day_values, inputs.day_priors))
+    arrays = (item[rows] for item in (inputs.features, *day_arrays, inputs.bases))
     return MemberInputs(*_run_trunk(attention, *arrays, **weights))
 
 

@@ -17,7 +17,7 @@ import numpy as np
 from splitcast.compiler.padding import WIDTH_STEP
 from splitcast.compiler.shared_functions import compile_function
 from splitcast.history.baselines import can_keep_past_results
-from splitcast.history.column_view import BlockColumns, ColumnView
+from splitcast.history.column_view import BlockColumns, ColumnTimes, ColumnView
 from splitcast.history.deferral import DeferredReadings
 from splitcast.model import network
 from splitcast.model.block_network import BlockInputs, run_trunk
@@ -25,15 +25,34 @@ from splitcast.model.features import build_inputs
 from splitcast.model.network import Attention, MemberInputs
 from splitcast.model.parameters import select_member
 from splitcast.model.split_network import SplitNetwork
-from splitcast.model.window import COVARIATE_LAGS, Levels, read_window
+from splitcast.model.window import (
+    COVARIATE_COLUMNS,
+    COVARIATE_LAGS,
+    HOUR_COLUMNS,
+    Levels,
+    compute_end_times,
+    read_window,
+)
 from splitcast.schema.arrays import Floats, Integers
 from splitcast.schema.quantities import HORIZONS_MIN, Quantity
+from splitcast.schema.time_grid import TimeGrid
 
 # A detector costs about twice as much here as in its block's pass.
 MAX_CHANGED_SHARE = 1 / 3
 MAX_PASS_COLUMN_COUNT = 400  # which take about as long as 6 blocks
 NETWORK_COLUMN_COUNT = 160  # per call, since the cost of attention is quadratic
 _LAGS = np.arange(1, COVARIATE_LAGS[-1] + 1)
+
+
+class _Columns(NamedTuple):
+    """What a pass reads of one version of a block, by detector.
+
+    In the history, each value of one detector lies on another page.
+    """
+
+    version: int
+    table: Floats  # [D, value]: both `Levels` of each of `days`, then `ColumnTimes.read_table`
+    days: list[Floats]  # by forecast quantity that the block has, from `_get_days`
 
 
 @dataclass(slots=True)
@@ -44,10 +63,12 @@ class _Correction:
     change_counts: Integers | int  # those of `DeferredReadings` that `total` includes
     screened: Floats  # [quantity, D, horizon] for readings that were screened after the inputs
     total: Floats  # the same with the deferred ones; replaced, never changed
+    columns: _Columns | None = None
 
 
 class _Task(NamedTuple):
     inputs: BlockInputs
+    correction: _Correction
     part: BlockColumns
 
 
@@ -100,7 +121,7 @@ class ColumnPass:
                     break
                 column_count += len(columns)
                 part = BlockColumns(history, deferred, columns)
-                tasks[tuple(deferred.quantities)].append(_Task(inputs, part))
+                tasks[tuple(deferred.quantities)].append(_Task(inputs, correction, part))
         for items in tasks.values():
             for group in _split_tasks(items):
                 self._run_tasks(group)
@@ -116,41 +137,55 @@ class ColumnPass:
 
     def _run_tasks(self, tasks: Sequence[_Task]) -> None:
         # Each width costs a trace of `build_inputs`, so copies of one column fill the last step.
-        used_count, (first_inputs, first) = sum(len(x.part.columns) for x in tasks), tasks[0]
+        used_count, first = sum(len(x.part.columns) for x in tasks), tasks[0].part
         padding = first._replace(columns=first.columns[:1].repeat(-used_count % WIDTH_STEP))
-        padded, count = [*tasks, _Task(first_inputs, padding)], used_count + len(padding.columns)
-        view, origin = ColumnView([task.part for task in padded]), first_inputs.origin
+        padded = [*tasks, tasks[0]._replace(part=padding)]
+        count, origin = used_count + len(padding.columns), tasks[0].inputs.origin
+        times = _list_column_times(first.history.grid, origin)
+        quantities = [item for item in self._quantities if item in first.deferred.quantities]
+        sources = [(_get_columns(x, times, quantities), x.part.columns) for x in padded]
+        table = np.concatenate([x.table.take(columns, axis=0) for x, columns in sources]).T
+        view = ColumnView([task.part for task in padded], times, table[2 * len(quantities) :])
         attention = _build_attention(used_count, count)
         differences = np.zeros((len(self._quantities), count, len(HORIZONS_MIN)), np.float32)
-        for index, quantity in enumerate(self._quantities):
-            if view.has_quantity(quantity):
-                levels = [_get_levels(x, quantity).take(y.columns, axis=0) for x, y in padded]
-                days = [_get_days(x, quantity).take(y.columns, axis=0) for x, y in padded]
-                joined = np.concatenate(days * 2).transpose(1, 2, 0)[None].copy()
-                window = read_window(view, quantity, np.array([origin]), _LAGS, days=joined)
-                features = build_inputs(window, Levels(*np.concatenate(levels * 2).T), 1)
-                trunk = run_trunk(self._trunk, features, attention)
-                [deviations] = _run_member(attention, *trunk, **self._member)
-                values = deviations[0, 0] * features.unit[0] + features.profile[0]
-                differences[index] = (values[:, count:] - values[:, :count]).T
+        for index, quantity in enumerate(quantities):
+            days = np.concatenate([x.days[index].take(columns, axis=0) for x, columns in sources])
+            [joined] = _join_days(days)
+            window = read_window(view, quantity, np.array([origin]), _LAGS, days=joined)
+            features = build_inputs(window, Levels(*np.tile(table[2 * index :][:2], 2)), 1)
+            trunk = run_trunk(self._trunk, features, attention)
+            [deviations] = _run_member(attention, *trunk, **self._member)
+            values = deviations[0, 0] * features.unit[0] + features.profile[0]
+            changes = values[:, count:] - values[:, :count]
+            differences[self._quantities.index(quantity)] = changes.T
         start = 0
-        for inputs, (_, deferred, columns) in tasks:
-            correction, stop = self._corrections[inputs], start + len(columns)
-            total = correction.total.copy()
-            total[:, columns] = correction.screened[:, columns] + differences[:, start:stop]
+        for _, correction, (_, deferred, columns) in tasks:
+            total, stop = correction.total.copy(), start + len(columns)
+            total[:, columns] = correction.screened.take(columns, 1) + differences[:, start:stop]
             correction.total, correction.change_counts, start = total, deferred.change_counts, stop
 
 
-def _get_levels(inputs: BlockInputs, quantity: Quantity) -> Floats:
-    """Return [D, 2]."""
-    return np.array(inputs.reader.get_levels(quantity)).T
+def _list_column_times(grid: TimeGrid, origin: int) -> ColumnTimes:
+    """Return those that `read_window` reads if it is given the earlier days."""
+    [end_times], _ = compute_end_times(grid, np.array([origin]), _LAGS)
+    covariate_times = end_times[COVARIATE_COLUMNS[:, None], COVARIATE_LAGS]
+    return ColumnTimes(
+        grid, np.append(end_times[:, 0], covariate_times), end_times[HOUR_COLUMNS, 0]
+    )
+
+
+def _get_columns(task: _Task, times: ColumnTimes, quantities: list[Quantity]) -> _Columns:
+    inputs, correction, (history, deferred, _) = task
+    if correction.columns is None or correction.columns.version != deferred.version:
+        levels = [item for quantity in quantities for item in inputs.reader.get_levels(quantity)]
+        table = np.concatenate([levels, times.read_table(history, deferred.quantities)])
+        days = [_get_days(inputs, quantity) for quantity in quantities]
+        correction.columns = _Columns(deferred.version, table.T.copy(), days)
+    return correction.columns
 
 
 def _get_days(inputs: BlockInputs, quantity: Quantity) -> Floats:
-    """Return [D, column, K]: `Window.days` by detector, which is kept for the last two origins.
-
-    In the history, each value of one detector lies on another page.
-    """
+    """Return [D, column, K]: `Window.days` by detector, which is kept for the last two origins."""
     history, key = inputs.reader.history, (ColumnPass, quantity)
     results = history.past_results if can_keep_past_results(history, inputs.origin) else {}
     kept: dict[int, Floats] = results.get(key, {})
@@ -178,9 +213,16 @@ def _build_attention(used_count: int, count: int) -> Floats:
     return own
 
 
+def _trace_joined_days(days: Floats) -> list[Floats]:
+    """[N, column, K] -> [1, column, K, 2 * N]"""
+    by_column = days.transpose(1, 2, 0)[None]
+    return [np.concatenate([by_column, by_column], 3)]
+
+
 def _trace_member(own: Floats, *inputs: Floats, **weights: Floats) -> list[Floats]:
     attention = Attention(own, own[:, :, :0], own[:, :, :0])
     return [network.forecast_values(weights, MemberInputs(*inputs), attention, None)[0]]
 
 
+_join_days = compile_function(_trace_joined_days).run
 _run_member = compile_function(_trace_member).run

@@ -5,13 +5,13 @@ The profile here is a fixed average of the earlier days, and a deviation is a di
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, fields
 from itertools import accumulate
 
 import numpy as np
 
-from splitcast.compiler.padding import pad_columns
+from splitcast.compiler.padding import compute_padded_width, get_padded, pad_columns
 from splitcast.compiler.shared_functions import compile_function
 from splitcast.history.congestion import CONGESTED_RATIO
 from splitcast.model.window import (
@@ -137,41 +137,71 @@ class Inputs:
     is_congested: Booleans  # [B, 3, D] the label, if it is a speed
 
 
+_ROW_FIELDS = [x.name for x in fields(Inputs) if x.name not in ("day_features", "day_values")]
+
+
 def build_inputs(window: Window, levels: Levels, block_count: int) -> Inputs:
-    """The compiled function gets one row at a time, so that its temporaries stay in the cache."""
+    row_count, _, day_count, width = window.days.shape
+    day_arrays: list[Floats] = [
+        np.empty((row_count, count, day_count, compute_padded_width(width)), np.float32)
+        for count in (DAY_FEATURE_COUNT, DAY_VALUE_COUNT)
+    ]
+    arrays: list[Floats] = []
+    for row, outputs in _compute_rows(window, levels, block_count, range(row_count), day_arrays):
+        arrays = arrays or [np.empty((row_count, *x.shape[1:]), x.dtype) for x in outputs]
+        for array, output in zip(arrays, outputs, strict=True):
+            array[row] = output[0]
+    return Inputs(arrays[0], *(item[..., :width] for item in day_arrays), *arrays[1:])
+
+
+def replace_rows(inputs: Inputs, rows: list[int], window: Window, levels: Levels) -> Inputs:
+    """Return `inputs` of one block with `rows` built from `window`, which has the same shapes.
+
+    `day_features` and `day_values` are most of the memory, so those are overwritten in `inputs`.
+    """
+    day_arrays = [get_padded(inputs.day_features), get_padded(inputs.day_values)]
+    arrays = [getattr(inputs, name).copy() for name in _ROW_FIELDS]
+    for row, outputs in _compute_rows(window, levels, 1, rows, day_arrays):
+        for array, output in zip(arrays, outputs, strict=True):
+            array[row] = output[0]
+    width = inputs.features.shape[-1]
+    return Inputs(arrays[0], *(item[..., :width] for item in day_arrays), *arrays[1:])
+
+
+def _compute_rows(
+    window: Window, levels: Levels, block_count: int, rows: Iterable[int], day_arrays: list[Floats]
+) -> Iterator[tuple[int, list[Floats]]]:
+    """Write the padded `day_features` and `day_values` of each of `rows`, and yield the others.
+
+    The compiled function gets one row at a time, so that its temporaries stay in the cache.
+    """
     grid, angles = window.grid, window.day_fractions[:, None] * _HARMONICS
-    has_short_window = grid.window_days <= WEEK_LAG
+    has_short_window, width = grid.window_days <= WEEK_LAG, window.today.shape[-1]
     function = compile_function(
         _trace_inputs, window.quantity, grid.rows_per_bin, grid.bin_s, has_short_window
     )
     waves = np.concatenate([np.sin(angles), np.cos(angles)], 1)
     lags, weekdays = window.lags.astype(np.float32), window.weekdays.astype(np.float32)
-    covariates = {str(x): y for x, y in enumerate(window.covariates) if y is not None}
-    means, highs = (pad_columns(item, 1) for item in levels)
-    width, results = window.today.shape[-1], list[Floats]()
-    for row in range(len(waves)):
+    covariates = {
+        str(x): pad_columns(y, 1) for x, y in enumerate(window.covariates) if y is not None
+    }
+    means, highs, today, labels = (
+        pad_columns(item, 1) for item in (*levels, window.today, window.labels)
+    )
+    arrays = today, labels, get_padded(window.days), weekdays, waves, *day_arrays
+    for row in rows:
         outputs = function.run(
             means,
             highs,
             lags,
-            *[pad_columns(x[row, None], 1) for x in (window.today, window.labels, window.days)],
-            weekdays[row, None],
-            waves[row, None],
-            **{name: pad_columns(item[row, None], 1) for name, item in covariates.items()},
+            *[item[row, None] for item in arrays],
+            **{name: item[row, None] for name, item in covariates.items()},
         )
-        if (len(waves), width) == (1, len(means)):
-            results = outputs
-            continue
-        results = results or [
-            np.empty((len(waves), *x.shape[1:-1], width), x.dtype) for x in outputs
-        ]
-        for result, output in zip(results, outputs, strict=True):
-            result[row] = output[0, ..., :width]
-    inputs = Inputs(*results)
-    # A holiday or a storm shows more clearly in the distances of a whole block.
-    by_block = inputs.day_features.reshape(*inputs.day_features.shape[:3], block_count, -1)
-    by_block[:, 12:] = np.add.reduce(by_block[:, 3:5], -1, keepdims=True) / by_block.shape[-1]
-    return inputs
+        # A holiday or a storm shows more clearly in the distances of a whole block.
+        by_block = day_arrays[0][row, ..., :width]
+        by_block = by_block.reshape(*by_block.shape[:2], block_count, -1)
+        by_block[12:] = np.add.reduce(by_block[3:5], -1, keepdims=True) / by_block.shape[-1]
+        yield row, [item[..., :width] for item in outputs]
 
 
 def _trace_inputs(
@@ -187,9 +217,13 @@ def _trace_inputs(
     days: Floats,
     weekdays: Floats,
     waves: Floats,
+    day_features: Floats,
+    day_values: Floats,
     **covariates: Floats,
 ) -> list[Floats]:
-    """Return the fields of `Inputs`. The arrays are those of `Levels` and `Window`.
+    """Write `day_features` and `day_values`, and return the other fields of `Inputs`.
+
+    The other arrays are those of `Levels` and `Window`.
 
     `readings` is `Window.today`, and `waves` [B, 6] the harmonics of the time of day. The keys of
     `covariates` are their indexes. No column of a result depends on another detector.
@@ -235,10 +269,9 @@ def _trace_inputs(
     day_deviations = _pool_days(_DAY_POOLING, days)
     day_deviations -= (_DAY_POOLING @ profile)[:, :, None]
     day_deviations *= 1 / unit[:, None]
-    day_values = day_deviations[:, :DAY_VALUE_COUNT]
+    day_values[:] = day_deviations[:, :DAY_VALUE_COUNT]
     day_spreads = np.abs(day_deviations[:, 2:6])
 
-    day_features = np.empty((row_count, DAY_FEATURE_COUNT, *days.shape[2:]), np.float32, like=days)
     overlap = day_coverage[:, 2:] * valid_shares[:, -5:, None]
     errors = day_deviations[:, DAY_VALUE_COUNT:] - pooled[:, -5:, None]
     errors *= overlap
@@ -246,12 +279,12 @@ def _trace_inputs(
     day_features[:, :2] = np.tanh(_pool_days(_DISTANCE_POOLING[1:], errors) / overlap[:, 1:])
     day_features[:, 2:5] = np.log(_pool_days(_DISTANCE_POOLING, np.abs(errors)) / overlap + 0.1)
     day_features[:, 5] = np.log(day_spreads[:, 1:].sum(axis=1) / 3 + 0.1)
-    day_features[:, 6] = np.tanh(day_values[:, -2])
+    day_features[:, 6] = np.tanh(day_deviations[:, DAY_VALUE_COUNT - 2])
     day_features[:, 7] = overlap[:, 1]
     day_features[:, 8] = same_weekday[:, :, None]
     day_features[:, 9] = same_type[:, :, None]
     day_features[:, 10] = np.log(lags)[:, None] - 2
-    day_features[:, 11:] = 1  # `build_inputs` replaces the last two
+    day_features[:, 11:] = 1  # `_compute_rows` replaces the last two
 
     named["recent_deviation"][:] = pooled[:, :3]
     named["past_deviations"][:] = pooled[:, 3:15]
@@ -307,7 +340,7 @@ def _trace_inputs(
         has_label=has_label,
         is_congested=labels < CONGESTED_RATIO * highs,
     )
-    return [getattr(inputs, field.name) for field in fields(inputs)]
+    return [getattr(inputs, name) for name in _ROW_FIELDS]
 
 
 def mark_readings(today: Floats) -> Booleans:

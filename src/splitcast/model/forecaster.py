@@ -18,7 +18,12 @@ from splitcast.model.block_forecast import Prediction, predict_block
 from splitcast.model.block_network import BlockInputs
 from splitcast.model.edge_layout import SLOT_COUNT
 from splitcast.model.encoder_inputs import ChunkInputs
-from splitcast.model.live_inputs import LiveInputCache, LiveInputs, join_blocks
+from splitcast.model.live_inputs import (
+    LiveInputCache,
+    LiveInputs,
+    join_blocks,
+    list_changed_indexes,
+)
 from splitcast.model.network import CHANNEL_COUNT, LIVE_CHANNEL_COUNT, Weights
 from splitcast.model.quantity_forecaster import MAX_ROUNDED_COUNT, QuantityForecaster
 from splitcast.model.shared_shift import is_shift_shared
@@ -161,8 +166,7 @@ class Forecaster:
         for index, inputs in enumerate(all_inputs):
             if inputs and blocks[index] is None:
                 blocks[index] = self._get_block_prediction(index, inputs, received)
-        is_unchanged = cached and cached.blocks == blocks
-        joined = cached.joined if cached and is_unchanged else self._join_blocks(blocks)
+        joined = self._join_blocks(blocks, cached)
         prediction = _apply_corrections(joined, encoding.live)
         entry = _CachedPrediction(key, received, all_inputs, blocks, joined, prediction)
         self._predictions[has_neighbors] = entry
@@ -238,51 +242,72 @@ class Forecaster:
         prediction: Prediction = entry[1]
         return prediction
 
-    def _join_blocks(self, blocks: list[Prediction | None]) -> Prediction:
+    def _join_blocks(
+        self, blocks: list[Prediction | None], cached: _CachedPrediction | None
+    ) -> Prediction:
+        """A field of `cached` is reused, apart from the blocks that differ."""
         if len(blocks) == 1 and blocks[0]:
             return blocks[0]
-        flags: defaultdict[str, list[str]] = defaultdict(list)
-        members = {}
-        for block, prediction in zip(self._network.blocks, blocks, strict=True):
-            if prediction is None:
-                flags["warming_up"] += block.layout.detector_ids
-                continue
-            members.update(prediction.members)
-            for flag, detector_ids in prediction.detector_flags.items():
-                flags[flag] += detector_ids
+        changed_indexes = list_changed_indexes(cached.blocks, blocks) if cached else []
+        previous = cached.joined if cached else None
+        if previous and not changed_indexes:
+            return previous
+        if cached and all(_has_same_flags(cached.blocks[x], blocks[x]) for x in changed_indexes):
+            flags = cached.joined.detector_flags
+        else:
+            flags = self._join_flags(blocks)
 
         def join_field(name: str) -> Floats:
-            return join_blocks(self._network, [getattr(item, name, None) for item in blocks])
+            joined = getattr(previous, name, None)
+            return join_blocks(self._network, blocks, name, joined, changed_indexes)
 
-        has_speed = any(item and item.speed is not None for item in blocks)
-        has_closure = any(item and item.closed is not None for item in blocks)
+        present = list(filter(None, blocks))
+        has_speed = any(item.speed is not None for item in present)
+        has_closure = any(item.closed is not None for item in present)
         return Prediction(
             join_field("values"),
             join_field("lower"),
             join_field("upper"),
             join_field("speed") if has_speed else None,
-            dict(flags),
+            flags,
             join_field("congestion") if has_speed else None,
-            members,
+            {key: members for item in present for key, members in item.members.items()},
             join_field("closed") if has_closure else None,
         )
+
+    def _join_flags(self, blocks: list[Prediction | None]) -> dict[str, list[str]]:
+        flags: defaultdict[str, list[str]] = defaultdict(list)
+        for block, prediction in zip(self._network.blocks, blocks, strict=True):
+            if prediction is None:
+                flags["warming_up"] += block.layout.detector_ids
+                continue
+            for flag, detector_ids in prediction.detector_flags.items():
+                flags[flag] += detector_ids
+        return dict(flags)
+
+
+def _has_same_flags(first: Prediction | None, second: Prediction | None) -> bool:
+    return bool(first and second and first.detector_flags == second.detector_flags)
 
 
 def _apply_corrections(prediction: Prediction, live: LiveInputs) -> Prediction:
     """Move the values within their intervals, which stay until the blocks are refreshed."""
-    if not (corrections := live.joined_corrections):
+    if live.joined_corrections is None:
         return prediction
-    values, target = prediction.values + corrections[0], live.site.quantities[0]
+    (rows, corrections), target = live.joined_corrections, live.site.quantities[0]
+    exact, lower, upper = (
+        item.take(rows, axis=0) for item in (prediction.values, prediction.lower, prediction.upper)
+    )
+    moved = exact + corrections[0]
     if target == "flow":
         rows_per_bin = live.history.grid.rows_per_bin
-        counts = values * rows_per_bin
-        np.divide(np.rint(counts), rows_per_bin, values, where=counts < MAX_ROUNDED_COUNT)
-    values = values.clip(prediction.lower, prediction.upper)
-    np.copyto(values, prediction.values, where=corrections[0] == 0)
+        counts = moved * rows_per_bin
+        np.divide(np.rint(counts), rows_per_bin, moved, where=counts < MAX_ROUNDED_COUNT)
+    values = prediction.values.copy()
+    values[rows] = np.where(corrections[0] == 0, exact, moved.clip(lower, upper))
     speed = values if target == "speed" else prediction.speed
     if target != "speed" and speed is not None:
-        speed = np.maximum(speed + corrections[1], 0)
-    flags = prediction.detector_flags
-    if live.provisional_ids:
-        flags = flags | {PROVISIONAL_FLAG: live.provisional_ids}
+        speed = speed.copy()
+        speed[rows] = np.maximum(speed.take(rows, axis=0) + corrections[1], 0)
+    flags = prediction.detector_flags | {PROVISIONAL_FLAG: live.provisional_ids}
     return replace(prediction, values=values, speed=speed, detector_flags=flags)

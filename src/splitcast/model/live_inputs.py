@@ -9,8 +9,9 @@ A block's inputs are of one version of its readings. A block that another thread
 its earlier inputs, like one that has not had its turn.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import cached_property, partial
+from functools import cached_property, partial, reduce
 from itertools import compress
 from operator import is_not
 
@@ -22,10 +23,11 @@ from splitcast.model.block_network import BlockInputs, list_quantities
 from splitcast.model.column_pass import ColumnPass
 from splitcast.model.encoder_inputs import ChunkInputs
 from splitcast.model.split_network import SplitNetwork
-from splitcast.schema.arrays import Floats
+from splitcast.schema.arrays import Floats, Integers
 from splitcast.schema.quantities import HORIZONS_MIN, Quantity
 
 WRITE_TIMEOUT_S = 0.05  # for the thread that is changing a block; a post usually needs a few ms
+MAX_PATCHED_SHARE = 0.25  # of the blocks; if more have changed, joining all of them is quicker
 _NO_TIMEOUT = -1
 
 
@@ -39,39 +41,57 @@ class LiveInputs:
     latest_reading: int | None  # of a version of the history that all blocks have reached
     is_complete: bool  # it has the requested origin, and the newest readings
     corrections: tuple[Floats | None, ...]  # by block, from `ColumnPass.get_correction`
+    typical: Floats  # [detector, horizon]
 
     @cached_property
-    def joined_corrections(self) -> list[Floats]:
-        """[detector, horizon] for each of the site's quantities, or none without a correction"""
-        if all(item is None for item in self.corrections):
-            return []
-        layout, count = self.site.layout, len(self.site.quantities)
-        zeros = np.zeros((count, max(map(len, layout.block_columns)), len(HORIZONS_MIN)), "f4")
-        filled = [
-            zeros[:, : len(columns)] if item is None else item
-            for item, columns in zip(self.corrections, layout.block_columns, strict=True)
-        ]
-        return list(np.concatenate(filled, 1).take(layout.joined_indexes, axis=1))
+    def joined_corrections(self) -> tuple[Integers, Floats] | None:
+        """The ascending rows of the detectors that have any, and [quantity, those, horizon]"""
+        pairs = zip(self.corrections, self.site.layout.block_columns, strict=True)
+        if not (items := [(item, columns) for item, columns in pairs if item is not None]):
+            return None
+        corrections = np.concatenate([item for item, _ in items], 1)
+        is_corrected = np.logical_or.reduce(corrections != 0)
+        indexes = np.flatnonzero(reduce(np.logical_or, is_corrected.T))
+        rows = np.concatenate([columns for _, columns in items])[indexes]
+        order = rows.argsort()
+        return (rows[order], corrections.take(indexes[order], axis=1)) if len(rows) else None
 
     @cached_property
     def provisional_ids(self) -> list[str]:
         """The detectors that have a correction"""
-        is_corrected = np.any(self.joined_corrections, axis=(0, 2))
-        return list(compress(self.history.detector_ids, is_corrected.tolist()))
-
-    @cached_property
-    def typical(self) -> Floats:
-        """[detector, horizon]"""
-        return join_blocks(self.site, [block.typical if block else None for block in self.blocks])
+        rows = self.joined_corrections[0].tolist() if self.joined_corrections else []
+        return list(map(self.history.detector_ids.__getitem__, rows))
 
 
-def join_blocks(site: SplitNetwork, arrays: list[Floats | None]) -> Floats:
-    """[D, horizon] per block, or None for NaN -> [detector, horizon] in the site's order"""
+def join_blocks(
+    site: SplitNetwork,
+    blocks: Sequence[object],
+    name: str,
+    previous: Floats | None = None,
+    changed_indexes: Sequence[int] = (),
+) -> Floats:
+    """Return [detector, horizon] in the site's order: each block's attribute `name`, or NaN.
+
+    `previous` is the result for blocks that differ only at `changed_indexes`.
+    """
+    all_columns = site.layout.block_columns
+    if previous is not None and len(changed_indexes) <= MAX_PATCHED_SHARE * len(blocks):
+        joined = previous.copy() if changed_indexes else previous
+        for index in changed_indexes:
+            array = getattr(blocks[index], name, None)
+            joined[all_columns[index]] = np.nan if array is None else array
+        return joined
     filled = [
-        np.full((len(columns), len(HORIZONS_MIN)), np.nan, np.float32) if item is None else item
-        for item, columns in zip(arrays, site.layout.block_columns, strict=True)
+        np.full((len(columns), len(HORIZONS_MIN)), np.nan, np.float32)
+        if (array := getattr(block, name, None)) is None
+        else array
+        for block, columns in zip(blocks, all_columns, strict=True)
     ]
     return np.concatenate(filled).take(site.layout.joined_indexes, axis=0)
+
+
+def list_changed_indexes(old: Sequence[object], new: Sequence[object]) -> list[int]:
+    return list(compress(range(len(new)), map(is_not, old, new)))
 
 
 class LiveInputCache:
@@ -135,8 +155,11 @@ class LiveInputCache:
             or any(map(is_not, corrections, entry.corrections))
         ):
             chunks = self._gather_chunks(history, origin, blocks, is_sent)
+            changed_indexes = list_changed_indexes(entry.blocks, blocks) if entry else []
+            previous = entry.typical if entry else None
+            typical = join_blocks(self._network, blocks, "typical", previous, changed_indexes)
             entry = LiveInputs(
-                self._network, history, origin, blocks, chunks, *state[2:], corrections
+                self._network, history, origin, blocks, chunks, *state[2:], corrections, typical
             )
         self._entry = entry
         return entry
@@ -208,6 +231,8 @@ class LiveInputCache:
         has_speed = any(block and "speed" in block.quantities for block in blocks)
         quantities = list_quantities(history.parameters.target, has_speed)
         chunks: dict[Quantity, list[ChunkInputs | None]] = {name: [] for name in quantities}
+        if previous and previous.blocks == blocks:
+            return previous.chunks
         for chunk_index, chunk in enumerate(site.layout.chunks):
             sources = {item.block_index: blocks[item.block_index] for item in chunk.sources}
             is_unchanged = previous and all(previous.blocks[x] is y for x, y in sources.items())

@@ -161,6 +161,8 @@ def run_trunk(weights: Weights, inputs: Inputs, own_attention: Floats) -> Member
     block_count = own_attention.shape[0]
     row_count, _, detector_count = inputs.features.shape
     profiles = _learn_profiles(weights, inputs)
+    if profiles.shape[-1] > detector_count:  # a site pads the columns of the earlier days
+        profiles = profiles[:, :, :detector_count]
     features = np.concatenate([inputs.features, compress_values(profiles)], 1)
     state = _rectify(weights["input"] @ split_blocks(features, block_count))
     state = _run_layers(weights, state, own_attention, [])

@@ -1,12 +1,12 @@
 """Reads a block's history as network inputs."""
 
-from dataclasses import fields, replace
+from dataclasses import replace
 
 import numpy as np
 
 from splitcast.history.baselines import read_rounded_means
 from splitcast.history.history import History
-from splitcast.model.features import Inputs, build_inputs, mark_readings
+from splitcast.model.features import Inputs, build_inputs, mark_readings, replace_rows
 from splitcast.model.levels import summarize_samples, summarize_window
 from splitcast.model.window import (
     COVARIATE_LAGS,
@@ -34,6 +34,7 @@ class SampleReader:
         self._all_lags = np.arange(1, day_count)
         self._training_lags = TRAINING_LAGS[day_count > TRAINING_LAGS]
         self._levels: dict[Quantity, Levels] = {}
+        self._dead_masks: dict[Quantity, Booleans] = {}
         self._mean_counts: Floats = np.zeros(len(history.detector_ids), np.float32)
 
     def is_current(self, history: History) -> bool:
@@ -64,7 +65,11 @@ class SampleReader:
         if quantity == self.history.parameters.target:
             return self.history.read_hour_means(end_times)
         ages_s = _HOUR_SAMPLE_AGES_S // interval_s * interval_s
-        return average_present(self.read_means(np.add.outer(-ages_s, end_times), quantity))
+        first, second = self.read_means(np.add.outer(-ages_s, end_times), quantity)
+        means: Floats = np.fmin(first, second)  # beside a NaN, the other bin counts twice
+        means += np.fmax(first, second, out=first)
+        means *= 0.5
+        return means
 
     def read_rounded_means(self, end_times: Integers, quantity: Quantity) -> Floats:
         return read_rounded_means(self.history, end_times, quantity)
@@ -97,21 +102,23 @@ class SampleReader:
         """Return the rows' inputs twice: for the neighbors, and for the online member.
 
         In the rows of hides_dead [B], the member lacks the last day of each detector that is dead
-        now. It keeps their labels, and so learns to forecast them from the others.
+        now. It keeps their labels, and so learns to forecast them from the others. The first
+        result then has no rows of `day_features` and `day_values`, which only the trunk reads.
         """
         window = read_window(self, quantity, origins, self._training_lags, hidden_s)
         is_unlearned = self.history.find_unlearned_bins(origins[:, None] + self.grid.label_ends_s)
         window.labels[is_unlearned] = np.nan
         inputs = build_inputs(window, self.get_levels(quantity), 1)
-        is_dead = self._find_dead_detectors(quantity)
+        if (is_dead := self._dead_masks.get(quantity)) is None:
+            is_dead = self._dead_masks[quantity] = self._find_dead_detectors(quantity)
         rows = np.flatnonzero(hides_dead & (inputs.has_label[:, 0] & is_dead).any(axis=1))
         if not len(rows):
             return inputs, inputs
-        hidden = build_inputs(hide_detectors(window, rows, is_dead), self.get_levels(quantity), 1)
-        arrays = {field.name: getattr(inputs, field.name).copy() for field in fields(inputs)}
-        for name, array in arrays.items():
-            array[rows] = getattr(hidden, name)
-        return inputs, Inputs(**arrays)
+        hidden, levels = hide_detectors(window, is_dead), self.get_levels(quantity)
+        sent = replace(
+            inputs, day_features=inputs.day_features[:0], day_values=inputs.day_values[:0]
+        )
+        return sent, replace_rows(inputs, rows.tolist(), hidden, levels)
 
     def _find_dead_detectors(self, quantity: Quantity) -> Booleans:
         """Return [D]: it has no reading in the block's newest NEAR_COUNT bins."""

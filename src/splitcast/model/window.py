@@ -9,6 +9,7 @@ from typing import NamedTuple, Protocol
 
 import numpy as np
 
+from splitcast.compiler.padding import allocate_padded
 from splitcast.schema.arrays import Booleans, Floats, Integers
 from splitcast.schema.quantities import Quantity
 from splitcast.schema.time_grid import DAY_S, HOUR_S, TimeGrid
@@ -73,6 +74,26 @@ def get_column_offsets(grid: TimeGrid) -> Integers:
     return np.concatenate([-np.arange(NEAR_COUNT) * grid.bin_s, -HOUR_AGES_S, future_s])
 
 
+def compute_end_times(
+    grid: TimeGrid, origins: Integers, lags: Integers
+) -> tuple[Integers, Integers]:
+    """Return the columns' end times [B, column, 1 + K], and the origins' local ones [B, 1 + K].
+
+    The last axis has today, and then the earlier days.
+    """
+    times = origins[:, None] - DAY_S * np.append(0, lags)
+    local_times = grid.convert_to_local(times.ravel()).reshape(times.shape)
+    zone_offsets_s, column_offsets_s = local_times - times, get_column_offsets(grid)
+    end_times = times[:, None] + column_offsets_s[:, None]
+    last_times = origins + column_offsets_s[-1]
+    if (zone_offsets_s != (grid.convert_to_local(last_times) - last_times)[:, None]).any():
+        # Each column has the same local time on every day, also across a clock change.
+        hours, indices = np.unique((end_times - 1) // HOUR_S * HOUR_S, return_inverse=True)
+        zone_offsets_s = (grid.convert_to_local(hours) - hours)[indices].reshape(end_times.shape)
+        end_times += zone_offsets_s[:, :, :1] - zone_offsets_s
+    return end_times, local_times
+
+
 def read_window(
     source: ReadingSource,
     quantity: Quantity,
@@ -86,16 +107,7 @@ def read_window(
     `days` is `Window.days`, if the caller has it already.
     """
     grid = source.grid
-    times = origins[:, None] - DAY_S * np.append(0, lags)  # [B, 1 + K]
-    local_times = grid.convert_to_local(times.ravel()).reshape(times.shape)
-    zone_offsets_s, column_offsets_s = local_times - times, get_column_offsets(grid)
-    end_times = times[:, None] + column_offsets_s[:, None]  # [B, column, 1 + K]
-    last_times = origins + column_offsets_s[-1]
-    if (zone_offsets_s != (grid.convert_to_local(last_times) - last_times)[:, None]).any():
-        # Each column has the same local time on every day, also across a clock change.
-        hours, indices = np.unique((end_times - 1) // HOUR_S * HOUR_S, return_inverse=True)
-        zone_offsets_s = (grid.convert_to_local(hours) - hours)[indices].reshape(end_times.shape)
-        end_times += zone_offsets_s[:, :, :1] - zone_offsets_s
+    end_times, local_times = compute_end_times(grid, origins, lags)
     label_times = end_times[:, LABEL_COLUMNS, 0]
     end_times[:, :, 0] *= end_times[:, :, 0] <= (origins - hidden_s)[:, None]  # 0 is never stored
     today = _read_columns(source, quantity, np.hstack([end_times[:, :PAST_COUNT, 0], label_times]))
@@ -124,21 +136,14 @@ def read_window(
     )
 
 
-def hide_detectors(window: Window, rows: Integers, is_hidden: Booleans) -> Window:
-    """Return a copy of `rows` without today's readings of the detectors of is_hidden [D]."""
-    covariates = [None if item is None else item[rows] for item in window.covariates]
+def hide_detectors(window: Window, is_hidden: Booleans) -> Window:
+    """Return `window` without today's readings of the detectors of is_hidden [D]."""
+    covariates = [None if item is None else item.copy() for item in window.covariates]
     for values in covariates:
         if values is not None:
             values[:, :, 0, is_hidden] = np.nan
-    return replace(
-        window,
-        today=np.where(is_hidden, np.float32("nan"), window.today[rows]),
-        labels=window.labels[rows],
-        days=window.days[rows],
-        covariates=covariates,
-        weekdays=window.weekdays[rows],
-        day_fractions=window.day_fractions[rows],
-    )
+    today = np.where(is_hidden, np.float32("nan"), window.today)
+    return replace(window, today=today, covariates=covariates)
 
 
 def find_copied_labels(labels: Floats, week_earlier: Floats) -> Booleans:
@@ -151,4 +156,5 @@ def _read_columns(source: ReadingSource, quantity: Quantity, end_times: Integers
     bin_times = np.concatenate([end_times[:, :NEAR_COUNT], end_times[:, PAST_COUNT:]], 1)
     bins = source.read_means(bin_times, quantity)
     hours = source.read_hour_means(end_times[:, HOUR_COLUMNS], quantity)
-    return np.concatenate([bins[:, :NEAR_COUNT], hours, bins[:, NEAR_COUNT:]], 1)
+    columns = allocate_padded((*end_times.shape, bins.shape[-1]))
+    return np.concatenate([bins[:, :NEAR_COUNT], hours, bins[:, NEAR_COUNT:]], 1, out=columns)

@@ -22,6 +22,8 @@ MAX_PUBLICATION_PERIOD_S = 0.75
 # Building the status costs a twentieth of a step. Its counters are published with every step, and
 # the rest when the readings, an error or an edge change, by `expire_status`, and at this period.
 STATUS_PERIOD_S = 10.0
+# A large site's readings and flags change 10 times a second. Its status follows at this period.
+LARGE_READINGS_PERIOD_S = 1.0
 _get_connection_state, _get_terms = attrgetter("state", "error"), attrgetter("terms")
 
 
@@ -39,6 +41,8 @@ class RecordPublisher:
         self._contents: tuple[Parts, Parts] = (), ()
         self._status, self._status_expiry = b"", 0.0
         self._status_key: object = None
+        self._readings_key: object = None  # a part of it
+        self._readings_key_expiry = 0.0
         self._prepared: PreparedForecast | None = None  # the last published one
         self._published_engine: Engine | None = None  # of the last published forecast
 
@@ -92,10 +96,13 @@ class RecordPublisher:
         if prepared.inputs != self._inputs:  # otherwise only the tags have changed
             fallback, self._inputs = publisher.get_fallback_forecast(prepared), prepared.inputs
             self._contents = self._encoder.encode_contents(fallback, forecast)
+        if now >= self._readings_key_expiry:
+            self._readings_key = forecast.detector_flags, engine.history.version
+            self._readings_key_expiry = now + LARGE_READINGS_PERIOD_S * publisher.is_large
         # With the strict fallback, a neighbor's freshness need not change the forecast.
         status_key = (
-            (forecast.origin, forecast.latest_reading, forecast.detector_flags),
-            (forecast.missing_neighbors, publisher, engine.history.version, engine.commit_error),
+            (forecast.origin, forecast.latest_reading, self._readings_key),
+            (forecast.missing_neighbors, publisher, engine.commit_error),
             [*map(_get_connection_state, network.edges.values())],
             [*map(_get_terms, neighbors.values())],
             [*map(bool, publisher.snapshot.live_messages if publisher.snapshot else ())],
