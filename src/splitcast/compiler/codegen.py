@@ -395,6 +395,15 @@ def emit_gather(builder: LoopBuilder, dtype: str, lanes: int) -> None:
             builder.store(values, builder.advance(results, column, WORD(4)), align=1)
 
 
+def emit_prefetch(builder: LoopBuilder) -> None:
+    """The columns of the first operand are addresses, which need not be valid."""
+    (count,) = builder.load_words(builder.function.args[0], 4, 1)
+    (addresses,) = load_operands(builder, 1)
+    with builder.repeat(WORD(0), count) as index:
+        address = builder.advance(addresses.pointer, index, WORD(8))
+        builder.prefetch(builder.load(address, typ=POINTER))
+
+
 def build_module(loops: list[Any], data_offset: int) -> Value:
     """Return `run_instructions(table, table size, NumPy arrays)`, followed by the `loops`."""
     module = ir.Module()
@@ -422,6 +431,8 @@ def build_module(loops: list[Any], data_offset: int) -> Value:
                     emit_product(builder, variant, lanes)
                 elif operation == "transpose":
                     emit_transposition(builder, lanes)
+                elif operation == "prefetch":
+                    emit_prefetch(builder)
                 elif operation == "gather":
                     emit_gather(builder, variant[0], lanes)
                 else:
