@@ -4,7 +4,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from splitcast.http.handshake_queue import AcceptedClient, HandshakeQueue
+from splitcast.http.handshake_queue import MAX_DISCARDED_COUNT, AcceptedClient, HandshakeQueue
 
 
 @pytest.fixture
@@ -32,7 +32,7 @@ def test_hosts_take_turns_and_disconnected_clients_are_discarded(accept_client):
     assert queue.client_count == 0
 
 
-def test_any_client_can_be_first_and_the_oldest_is_favored(accept_client):
+def test_newer_half_and_the_oldest_client_can_be_first(accept_client):
     random.seed(0)
     clients = [accept_client("a") for _ in range(10)]
     first_counts = [0] * 10
@@ -41,4 +41,20 @@ def test_any_client_can_be_first_and_the_oldest_is_favored(accept_client):
         for client in clients:
             queue.add_client(client)
         first_counts[clients.index(queue.take_client())] += 1
-    assert first_counts == pytest.approx([650] + 9 * [150], abs=50)
+    assert first_counts == pytest.approx([250] + 4 * [0] + 5 * [350], abs=50)
+
+
+def test_hosts_of_feeds_have_every_other_turn(accept_client):
+    queue = HandshakeQueue()
+    for host in "abcdFFG":
+        queue.add_client(accept_client(host), host.isupper())
+    assert "".join(client.host for client in iter(queue.take_client, None)) == "FaGbFcd"
+
+
+def test_one_call_discards_a_limited_number_of_clients(accept_client):
+    queue = HandshakeQueue()
+    for _ in range(MAX_DISCARDED_COUNT + 1):
+        queue.add_client(accept_client("a", is_closed=True))
+    queue.add_client(client := accept_client("a"))
+    assert (queue.take_client(), queue.client_count) == (None, 2)
+    assert queue.take_client() is client

@@ -5,7 +5,7 @@ import ssl
 import struct
 import threading
 import time
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from unittest.mock import Mock
 
 import psutil
@@ -95,9 +95,56 @@ def test_many_waiting_handshakes_shorten_the_slice_of_requests(start_api, monkey
 
 def test_handshakes_are_throttled_while_requests_wait_long(start_api, monkeypatch):
     monkeypatch.setattr(listener, "MIN_STORM_CLIENT_COUNT", 10)
-    monkeypatch.setattr(RequestQueue, "get_delay_s", lambda _: 1.0)
+    monkeypatch.setattr(RequestQueue, "get_delay_s", lambda _: 2.0)
     batches = record_handshake_batches(start_api(https=True), monkeypatch, 30)
     assert batches == [(1, listener.SLICE_S)] * 30
+
+
+def test_each_timeout_of_a_queued_request_throttles_one_batch(start_api, monkeypatch):
+    requests = (api := start_api(https=True)).server.limiter.requests
+    requests.timeout_count, requests.waiting_count = 3, 50
+    batches = record_handshake_batches(api, monkeypatch, 19)
+    assert [size for size, _ in batches] == [1, 1, 1, 8, 8]
+
+
+def test_host_that_has_posted_gets_its_handshake_before_the_others(start_api, monkeypatch):
+    def record_host(client):
+        hosts.append(client.host)
+        client.socket.close()
+
+    api, hosts = start_api(https=True), []
+    assert api.send_request(encode_post()).status == 200
+    monkeypatch.setattr(api.listener, "_start_connection", record_host)
+    with ExitStack() as stack:
+        with api.pause_loop():
+            for number in range(50, 0, -1):
+                address, source = api.listener.socket.getsockname(), (f"127.0.0.{number}", 0)
+                stack.enter_context(socket.create_connection(address, source_address=source))
+        wait_until(lambda: len(hosts) == 50)
+    assert hosts[0] == "127.0.0.1"
+
+
+def test_backlog_is_short_while_clients_wait_long_in_the_kernel(start_api, monkeypatch):
+    def read_backlog():
+        info = api.listener.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 32)
+        return struct.unpack("=28xI", info)[0]  # tcpi_sacked
+
+    def record_backlog(client):
+        backlogs.append(read_backlog())
+        client.socket.close()
+
+    monkeypatch.setattr(listener, "TLS_ACCEPT_BATCH_SIZE", 4)
+    monkeypatch.setattr(listener, "LATE_ACCEPT_PERIOD_S", 0)
+    monkeypatch.setattr(listener, "SHORT_BACKLOG_S", 0.5)
+    api, backlogs = start_api(https=True), []
+    monkeypatch.setattr(api.listener, "_start_connection", record_backlog)
+    initial_backlog = read_backlog()
+    with api.pause_loop():
+        for _ in range(8):
+            api.connect(use_tls=False)
+        time.sleep(0.3)
+    wait_until(lambda: len(backlogs) == 8 and read_backlog() == initial_backlog)
+    assert backlogs[0] == listener.SHORT_BACKLOG < initial_backlog
 
 
 def test_silent_clients_replace_each_other_slowly(start_api, monkeypatch):
@@ -180,7 +227,7 @@ def test_accepting_resumes_after_descriptor_exhaustion(api, monkeypatch, caplog)
 
     monkeypatch.setattr(listener, "ACCEPT_RETRY_DELAY_S", 0.01)
     with monkeypatch.context() as patch:
-        patch.setattr(socket.socket, "accept", fail_accept)
+        patch.setattr(socket.socket, "_accept", fail_accept)
         client = api.connect()
         wait_until(lambda: "cannot accept API connections" in caplog.text)
     assert client.send_request(encode_request()).status == 200

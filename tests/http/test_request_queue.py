@@ -6,6 +6,7 @@ from math import inf
 import pytest
 
 from splitcast.http import request_queue
+from splitcast.http.limits import CLOSE_BATCH_SIZE
 from tests.support.api import OPERATOR_TOKEN, encode_post, encode_request
 from tests.support.cluster import wait_until
 
@@ -82,6 +83,22 @@ def test_iteration_answers_few_of_the_waiting_requests(start_api, https, monkeyp
     wait_until(lambda: not api.server.limiter.requests.is_active)
 
 
+def test_iteration_closes_few_of_the_connections_that_have_ended(api):
+    clients, counters, counts = connect_clients(api, 700), api.server.counters, []
+
+    def record_iteration():
+        counts.append(counters.open_connections)
+        if counts[-1]:
+            api.loop.call_soon(record_iteration)
+
+    with api.pause_loop():
+        for client in clients:
+            client.close()
+        api.loop.call_soon_threadsafe(record_iteration)
+    wait_until(lambda: counts[-1:] == [0])
+    assert max(map(int.__sub__, [700, *counts], counts)) <= CLOSE_BATCH_SIZE
+
+
 def test_post_health_check_and_new_client_skip_the_queue(start_api, https):
     waiting, other = connect_clients(api := start_api(https), 2)
     resume_queue = pause_queue(api)
@@ -102,6 +119,7 @@ def test_queued_request_of_a_client_that_has_left_is_not_answered(start_api, htt
     for client in clients[:-1]:
         client.close()
     wait_until(lambda: counters.open_connections == 1)
+    assert api.server.limiter.requests.timeout_count == 9
     resume_queue()
     assert clients[-1].read_response().status == 200
     wait_until(lambda: counters.get_response_count() == 11)

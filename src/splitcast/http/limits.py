@@ -7,7 +7,7 @@ at least UNADMITTED_FRACTION of the places, and replace each other in the order 
 
 import asyncio
 import resource
-from collections import Counter, OrderedDict
+from collections import Counter, OrderedDict, deque
 from dataclasses import dataclass, field
 from heapq import nlargest
 from math import ceil, inf
@@ -29,6 +29,7 @@ UNADMITTED_FRACTION = 1 / 8
 MIN_IDLE_S = 20.0  # longer than the interval between a stream's heartbeats
 IDLE_SEARCH_PERIOD_S = 1.0
 SMALL_TRANSFER_BYTES = 4096  # a request head; aborting it would free nothing
+CLOSE_BATCH_SIZE = 128  # in one loop iteration; closing costs as much as a request
 EVICTION_FRACTION = 1 / 64  # evicting in batches amortizes the sort
 
 
@@ -90,7 +91,7 @@ class ConnectionLimiter:
     def __init__(self, limits: ApiLimits, counters: ApiCounters, table: ServerTable) -> None:
         self.requests = RequestQueue()
         self._limits = limits
-        self._counters, self._table = counters, table
+        self._counters, self.table = counters, table
         self.max_connections = count = reserve_descriptors(limits.max_connections)
         self.max_admitted_count = max(count - ceil(count * UNADMITTED_FRACTION), 1)
         self._admitted: set[LimitedConnection] = set()
@@ -104,6 +105,7 @@ class ConnectionLimiter:
         self._buffered_bytes = 0
         self._handshakes: dict[LimitedConnection, int] = {}  # OpenSSL's bytes; the oldest first
         self._handshake_bytes = 0
+        self._ended_transports: deque[asyncio.Transport] = deque()  # to be closed
 
     def add_connection(self, connection: LimitedConnection) -> None:
         if len(self._admitted) + len(self._unadmitted) >= self.max_connections:
@@ -149,6 +151,18 @@ class ConnectionLimiter:
         self._admitted.discard(connection)
         self._unadmitted.pop(connection, None)
         self._count_connections()
+
+    def close_in_turn(self, transport: asyncio.Transport) -> None:
+        """Thousands of clients can leave together, and no lease may wait for all of them."""
+        if not self._ended_transports:
+            asyncio.get_running_loop().call_soon(self._close_transports)
+        self._ended_transports.append(transport)
+
+    def _close_transports(self) -> None:
+        for _ in range(min(len(self._ended_transports), CLOSE_BATCH_SIZE)):
+            self._ended_transports.popleft().close()
+        if self._ended_transports:
+            asyncio.get_running_loop().call_soon(self._close_transports)
 
     def shed_connections(self, count: int) -> None:
         """Have the `count` most recently active clients connect again, to another process."""
@@ -216,7 +230,7 @@ class ConnectionLimiter:
 
     def _count_connections(self) -> None:
         count = self._counters.open_connections = len(self._admitted) + len(self._unadmitted)
-        self._table.open_counts[self._table.server_index] = count
+        self.table.open_counts[self.table.server_index] = count
 
     def _evict_transfers(self) -> None:
         """Abort large unauthenticated transfers first, then those with the most bytes."""

@@ -17,13 +17,24 @@ from collections.abc import Callable
 from math import inf
 from time import monotonic
 
-from splitcast.http.handshake_queue import AcceptedClient, HandshakeQueue, is_abandoned
+from splitcast.http.handshake_queue import (
+    AcceptedClient,
+    HandshakeQueue,
+    count_unaccepted_clients,
+    is_abandoned,
+    read_input_age_s,
+)
 from splitcast.http.limits import ApiCounters, ConnectionLimiter, reserve_descriptors
 from splitcast.http.request_queue import SLICE_S
 from splitcast.http.server_table import ServerTable
 
 LISTEN_BACKLOG = 4096
-ACCEPT_BATCH_SIZE = 128
+ACCEPT_BATCH_SIZE, TLS_ACCEPT_BATCH_SIZE = 128, 512  # a TLS client is only queued
+# The kernel's queue is in the order of arrival. If clients have waited there for MAX_ACCEPT_DELAY_S
+# throughout LATE_ACCEPT_PERIOD_S, they come faster than they can be accepted, and soon all would
+# have left by then. A short backlog keeps them fresh, and the kernel drops the excess at no cost.
+MAX_ACCEPT_DELAY_S, LATE_ACCEPT_PERIOD_S, SHORT_BACKLOG = 0.25, 1.0, 64
+SHORT_BACKLOG_S = 3.0  # it lasts longer if handshakes still wait
 MAX_PENDING_SOCKETS = 384  # accepted and not yet counted; see RESERVED_DESCRIPTORS
 ACCEPT_RETRY_DELAY_S = 1.0
 # Linux doubles this size. Setting it disables autotuning, under which the kernel buffers several
@@ -34,7 +45,8 @@ HANDSHAKE_BATCH_SIZE = 8  # in each loop iteration; it takes about as long as SL
 # request. While this many wait, requests therefore get only a short slice of each iteration.
 MIN_STORM_CLIENT_COUNT, STORM_SLICE_S = 256, 0.0005
 # Once requests wait for this long, further clients would only make all of them time out.
-MAX_REQUEST_DELAY_S = 0.75
+MAX_REQUEST_DELAY_S = 1.25
+MAX_TIMEOUT_COUNT = 100  # each timeout of a queued request throttles one batch, up to this many
 THROTTLED_HANDSHAKE_PERIOD_S = 0.005
 # By which a process may have more connections than the one with the fewest.
 MAX_EXCESS_COUNT, MAX_EXCESS_FRACTION = 2, 1 / 32
@@ -75,11 +87,15 @@ class Listener:
     ) -> None:
         self.socket = listening_socket
         self.socket.setblocking(False)
+        self.socket.listen(LISTEN_BACKLOG)  # a process that has ended may have shortened it
         self.on_accepted: Callable[[], object] = lambda: None
         self.soft_limit = inf  # of this process's connections, while another one accepts
         self._create_protocol = create_protocol
         self._limiter, self._counters, self._table = limiter, counters, table
         self._is_tls = is_tls
+        self._batch_size = TLS_ACCEPT_BATCH_SIZE if is_tls else ACCEPT_BATCH_SIZE
+        self._late_since = inf  # since when every accepted batch has waited in the kernel
+        self._has_short_backlog = False
         self._handshakes = HandshakeQueue()
         # Sockets that await a handshake also use the descriptors of absent connections. A full
         # backlog would make the kernel drop a feed's SYN like any other.
@@ -103,8 +119,7 @@ class Listener:
         """Stop accepting, and wait until every accepted socket has its protocol."""
         self.set_accepting(False)
         self.socket.close()
-        while client := self._handshakes.take_client():
-            client.socket.close()
+        self._handshakes.discard_clients()
         await asyncio.gather(*self._tasks)
 
     def get_pending_count(self) -> int:
@@ -141,39 +156,61 @@ class Listener:
     def _get_share(self) -> int:
         """Return how many connections this process should accept now."""
         if (lowest_load := self._get_lowest_load()) == inf:
-            return ACCEPT_BATCH_SIZE
+            return self._batch_size
         own_load, load_limit, now = self._get_load(), self.compute_load_limit(), monotonic()
-        max_load = min(lowest_load * (1 + MAX_EXCESS_FRACTION) + MAX_EXCESS_COUNT, load_limit)
+        excess_count = max(MAX_EXCESS_COUNT, count_unaccepted_clients(self.socket) // 2)
+        max_load = min(lowest_load * (1 + MAX_EXCESS_FRACTION) + excess_count, load_limit)
         share = max_load - own_load
         max_deferral_s = MAX_DEFERRAL_S if own_load < load_limit else MAX_LIMITED_DEFERRAL_S
         if share >= 1 or lowest_load != self._deferral[0]:
             self._deferral = -inf if share >= 1 else lowest_load, now
         elif now - self._deferral[1] > max_deferral_s:
             return ACCEPT_BATCH_SIZE  # that process is paused or busy
-        return int(min(max(share, 0), ACCEPT_BATCH_SIZE))
+        return int(min(max(share, 0), self._batch_size))
 
     def _accept_connections(self) -> None:
         count = min(self._get_share(), self._max_load - self._get_load())
         if count <= 0:
             self._pause_accepting(DEFERRAL_S)
-        for _ in range(count):
+        family = self.socket.family
+        for index in range(count):
             try:
-                client_socket, address = self.socket.accept()
+                # `accept` wraps this call, and takes as long again to convert two enumerations.
+                descriptor, address = self.socket._accept()  # type: ignore[attr-defined]
             except (BlockingIOError, ConnectionError):
+                self._late_since = inf
                 break
             except OSError as error:
                 logger.error("cannot accept API connections", extra={"cause": str(error)})
                 self._pause_accepting(ACCEPT_RETRY_DELAY_S)
                 break
+            client_socket = socket.socket(family, socket.SOCK_STREAM, 0, descriptor)
+            if index == count - 1 and self._is_tls:
+                self._observe_accept_delay(read_input_age_s(client_socket))
             self._add_client(AcceptedClient(client_socket, address[0]))
         self._share_pending_count()
         self.on_accepted()
+
+    def _observe_accept_delay(self, delay_s: float) -> None:
+        now = monotonic()
+        self._late_since = min(self._late_since, now) if delay_s > MAX_ACCEPT_DELAY_S else inf
+        if now - self._late_since >= LATE_ACCEPT_PERIOD_S and not self._has_short_backlog:
+            self._has_short_backlog = True
+            self.socket.listen(SHORT_BACKLOG)
+            self._loop.call_later(SHORT_BACKLOG_S, self._restore_backlog)
+
+    def _restore_backlog(self) -> None:
+        if self._handshakes.client_count >= SHORT_BACKLOG:
+            self._loop.call_later(SHORT_BACKLOG_S, self._restore_backlog)
+        elif self.socket.fileno() >= 0:
+            self._has_short_backlog = False
+            self.socket.listen(LISTEN_BACKLOG)
 
     def _add_client(self, client: AcceptedClient) -> None:
         if self._is_tls and self._limiter.has_room():
             if not self._handshakes.client_count:
                 self._loop.call_soon(self._start_handshakes)
-            self._handshakes.add_client(client)
+            self._handshakes.add_client(client, self._table.is_feed_host(client.host))
         elif is_abandoned(client.socket):
             client.socket.close()
         else:
@@ -191,16 +228,19 @@ class Listener:
 
     def _start_handshakes(self) -> None:
         """Start one batch in each iteration, or few if this process has no use for more clients."""
-        limiter = self._limiter
+        requests = self._limiter.requests
+        timeout_count = min(requests.timeout_count, requests.waiting_count, MAX_TIMEOUT_COUNT)
+        requests.timeout_count = max(timeout_count - 1, 0)
         is_throttled = (
-            limiter.requests.get_delay_s() > MAX_REQUEST_DELAY_S
-            or self._counters.open_connections >= limiter.max_connections  # each evicts another
+            timeout_count > 0
+            or requests.get_delay_s() > MAX_REQUEST_DELAY_S
+            or self._counters.open_connections >= self._limiter.max_connections  # one is evicted
         )
         for _ in range(1 if is_throttled else HANDSHAKE_BATCH_SIZE):
             if client := self._handshakes.take_client():
                 self._start_connection(client)
         is_storm = self._handshakes.client_count >= MIN_STORM_CLIENT_COUNT and not is_throttled
-        limiter.requests.slice_s = STORM_SLICE_S if is_storm else SLICE_S
+        requests.slice_s = STORM_SLICE_S if is_storm else SLICE_S
         if self._handshakes.client_count:
             delay_s = THROTTLED_HANDSHAKE_PERIOD_S if is_throttled else 0
             self._loop.call_later(delay_s, self._start_handshakes)

@@ -58,12 +58,14 @@ class RequestQueue:
         "_urgent_count",
         "is_active",
         "slice_s",
+        "timeout_count",
         "waiting_count",
     )
 
     def __init__(self) -> None:
         self.is_active = False  # a request must then be queued, unless it is urgent
         self.slice_s, self.waiting_count = SLICE_S, 0
+        self.timeout_count = 0  # of clients that have left the queue; the listener reduces it
         # Each callback has the time of its arrival. No deque is empty.
         self._callbacks_by_token: dict[Hashable, deque[tuple[float, Callable[[], object]]]] = {}
         self._pacers: list[Pacer] = []

@@ -7,6 +7,7 @@ blocks no other. A column outlives its process, and the replacement continues wi
 import mmap
 import os
 import weakref
+import zlib
 from math import inf
 from operator import add
 
@@ -15,7 +16,7 @@ from splitcast.system.memory_file import create_memory_file
 MAX_SERVER_COUNT = 16
 MAX_ROW_COUNT = 1 << 21  # of address space; only the written pages use memory
 _ROW_BYTES = 8 * MAX_SERVER_COUNT
-FIRST_FREE_ROW = 2
+FIRST_FREE_ROW = 3
 
 
 class ServerTable:
@@ -31,6 +32,7 @@ class ServerTable:
         self._cells = memoryview(mmap.mmap(descriptor, 0)).cast("d")
         self.open_counts = self.get_row(0)
         self.pending_counts = self.get_row(1)  # accepted and not yet open; inf unless accepting
+        self._feed_digests = self.get_row(2)  # a hash table, in which any process writes any cell
         for index in range(MAX_SERVER_COUNT if is_new else 0):
             self.remove_server(index)
 
@@ -40,6 +42,15 @@ class ServerTable:
     def remove_server(self, server_index: int) -> None:
         """Call it once that process has ended."""
         self.open_counts[server_index], self.pending_counts[server_index] = 0.0, inf
+
+    def add_feed_host(self, host: str) -> None:
+        """Record an address that has posted. It may replace another one."""
+        digest = zlib.crc32(host.encode())
+        self._feed_digests[digest % MAX_SERVER_COUNT] = digest
+
+    def is_feed_host(self, host: str) -> bool:
+        digest = zlib.crc32(host.encode())
+        return self._feed_digests[digest % MAX_SERVER_COUNT] == digest
 
     def list_loads(self) -> list[float]:
         """Return each process's connections, or inf for one that accepts none."""

@@ -166,7 +166,7 @@ class HttpConnection(asyncio.Protocol):
 
     def _answer_queued_input(self) -> None:
         data, self._queued_input = self._queued_input, b""
-        if self._transport.is_closing():
+        if self._is_closing or self._transport.is_closing():
             return
         self._is_waiting = False
         if not self._transport.is_reading():  # further input, or its end, has followed
@@ -204,12 +204,17 @@ class HttpConnection(asyncio.Protocol):
             self._resume_processing()
 
     def eof_received(self) -> bool:
-        """Return True to keep the connection for a queued request whose client still waits."""
+        """Return False to have the transport closed at once."""
         self._write_refusal()
-        if not self._queued_input:
-            return False
-        client_socket = self._transport.get_extra_info("socket")
-        return not has_client_timed_out(client_socket, read_input_age_s(client_socket))
+        if self._queued_input:
+            client_socket = self._transport.get_extra_info("socket")
+            if not has_client_timed_out(client_socket, read_input_age_s(client_socket)):
+                return True  # the end of the input is read again after the response
+            self._requests.timeout_count += 1
+        if is_deferred := self._counters.open_connections >= MIN_CONNECTION_COUNT:
+            self._discard_input()
+            self._limiter.close_in_turn(self._transport)
+        return is_deferred
 
     def pause_writing(self) -> None:
         self._is_write_paused = True
@@ -300,6 +305,8 @@ class HttpConnection(asyncio.Protocol):
         if request.grant is not None:
             self.is_authenticated, self.last_request_time = True, read_monotonic()
             self._authorization = request.headers.get(b"authorization")
+            if request.method == b"POST" and (peer := self._transport.get_extra_info("peername")):
+                self._limiter.table.add_feed_host(peer[0])
             self._is_last_response = not self._admit_connection()
             if isinstance(response, EventStream) and not self._is_admitted:
                 message = "the site has its maximum number of connections"
