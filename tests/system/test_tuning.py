@@ -49,3 +49,15 @@ def test_overlapping_pauses_leave_garbage_collection_enabled(monkeypatch, ends_a
     with tuning.pause_garbage_collection():
         first_pause.close()
     assert states[-1]
+
+
+def test_heap_is_trimmed_after_bulk_work_and_otherwise_rarely(monkeypatch):
+    usage, trim_times = SimpleNamespace(ru_minflt=0), []
+    monkeypatch.setattr(tuning.resource, "getrusage", lambda _: usage)
+    monkeypatch.setattr(tuning.time, "monotonic", lambda: now)
+    monkeypatch.setattr(tuning, "release_free_memory", lambda: trim_times.append(now))
+    trimmer = tuning.HeapTrimmer()
+    for now in range(0, 800, 10):
+        usage.ru_minflt += 50_000 if now == 100 else 1000
+        trimmer.trim_if_due()
+    assert trim_times == [0, 100, 110, 120, 130, 730]

@@ -50,7 +50,6 @@ def test_pass_that_has_waited_does_not_postpone_the_next(monkeypatch):
     monkeypatch.setattr(
         maintenance, "pause_thread", pause := MagicMock(side_effect=InterruptedError)
     )
-    monkeypatch.setattr(maintenance, "release_free_memory", MagicMock())
     monkeypatch.setattr(time, "monotonic", partial(next, count(0, 3600)))
     passes = maintenance.Maintenance(*(MagicMock() for _ in range(5)))
     passes._run_pass = MagicMock()

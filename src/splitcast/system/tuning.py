@@ -5,14 +5,21 @@ A C library or kernel without one of these features ignores it.
 
 import ctypes
 import gc
+import math
+import resource
 import sys
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8
 PR_SET_DUMPABLE, PR_SET_THP_DISABLE = 4, 41
 KEPT_HEAP_SIZE = 1 << 20
+MIN_TRIM_PERIOD_S, MAX_TRIM_PERIOD_S = 5.0, 600.0
+# Page faults between two checks that show bulk work. A small site's batches cause about 1,000.
+MIN_BULK_FAULT_COUNT = 2048
+BULK_TRIM_DURATION_S = 30.0  # after those faults, since their pages may still be in use
 # A thread that waits for the GIL wakes up at the switch interval, and then asks for it. A short one
 # serves it sooner beside a long job, but makes work while the holder itself waits for a CPU.
 SHORT_SWITCH_INTERVAL_S, LONG_SWITCH_INTERVAL_S = 0.0005, 0.025
@@ -43,6 +50,31 @@ def release_free_memory() -> None:
     """Return the heap's free pages to the kernel, except for those of a step's temporaries."""
     if hasattr(_LIBC, "malloc_trim"):
         _LIBC.malloc_trim(KEPT_HEAP_SIZE)
+
+
+class HeapTrimmer:
+    """Releases free memory after bulk work, and otherwise rarely.
+
+    Preparing batches leaves about 3 MB free in the heap, and a release repeats their page faults.
+    """
+
+    def __init__(self) -> None:
+        self._trim_time = self._bulk_time = -math.inf
+        self._fault_count = 0
+
+    def trim_if_due(self) -> None:
+        now, fault_count = time.monotonic(), resource.getrusage(resource.RUSAGE_SELF).ru_minflt
+        if now < self._trim_time + MIN_TRIM_PERIOD_S:
+            return
+        if fault_count >= self._fault_count + MIN_BULK_FAULT_COUNT:
+            self._bulk_time = now
+        self._fault_count = fault_count
+        if (
+            self._trim_time < self._bulk_time + BULK_TRIM_DURATION_S
+            or now >= self._trim_time + MAX_TRIM_PERIOD_S
+        ):
+            self._trim_time = now
+            release_free_memory()
 
 
 def set_full_collection_threshold(threshold: int) -> None:

@@ -25,7 +25,7 @@ from splitcast.storage.readings.changes import run_operations
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.system.foreground import take_turns
 from splitcast.system.threads import pause_thread
-from splitcast.system.tuning import release_free_memory
+from splitcast.system.tuning import HeapTrimmer
 from splitcast.worker.monitors.site_monitor import SiteMonitor
 from splitcast.worker.runtime import SiteRuntime
 from splitcast.worker.worker_backend import WorkerBackend
@@ -40,8 +40,6 @@ RETRY_DELAY_S = 2.0
 PASS_PAUSE_FACTOR = 2.0  # of its CPU time, so that a stall or a pause postpones no later pass
 RETENTION_PERIOD_S = 3600
 FIRST_RETENTION_SHARE = 0.1  # of that period, so that it also runs at a site that restarts often
-# Preparing a set of batches leaves 2 MB free in the heap. A release repeats their page faults.
-MEMORY_RELEASE_PERIOD_S = 5.0
 READING_STORE_FAILED = Problem(
     "reading_store_failed", "critical", "reading store failed", "run `splitcast site doctor`"
 )
@@ -62,7 +60,7 @@ class Maintenance:
         self._readings, self._monitor = readings, monitor
         self._failures: defaultdict[str, dict[str, Problem]] = defaultdict(dict)  # by thread
         self._pass_event = threading.Event()
-        self._release_time = 0.0
+        self._heap_trimmer = HeapTrimmer()
         self._retention_time = time.monotonic() + FIRST_RETENTION_SHARE * RETENTION_PERIOD_S
 
     def list_threads(self) -> dict[str, Callable[[], None]]:
@@ -123,9 +121,7 @@ class Maintenance:
                 self._run_pass()
             self._after_pass()
             self._runtime.free_replaced_engine()
-            if (now := time.monotonic()) >= self._release_time:
-                self._release_time = now + MEMORY_RELEASE_PERIOD_S
-                release_free_memory()
+            self._heap_trimmer.trim_if_due()
             # A large site's pass holds the GIL for seconds, and an import requests many.
             pause_thread(min(PASS_PAUSE_FACTOR * (time.thread_time() - start_cpu_s), MAX_PERIOD_S))
 
