@@ -5,5 +5,6 @@
 foreign call. The table refers to the `loops`, which are the same for every network and shape.
 `codegen` generates their machine code once per machine, and `machine_code` caches and loads it.
 `program_cache` keeps the tables of the `shared_functions` for a site's next start.
-`gather` and `row_loops` call single loops without a trace.
+`gather` and `row_loops` call single loops without a trace. `working_set` prefetches a step's
+Python objects with another one.
 """

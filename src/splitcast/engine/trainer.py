@@ -7,6 +7,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from splitcast.compiler.shared_functions import compile_function
+from splitcast.compiler.working_set import prefetch_section
 from splitcast.engine.neighbor import Neighbor
 from splitcast.engine.shedding import UpdateShedder
 from splitcast.engine.stash import Stash, StashEntry
@@ -91,6 +92,7 @@ class SplitTrainer:
         self, step: int, origin: int, shedder: UpdateShedder, shares_batches: bool
     ) -> TrainingStep:
         """With `shares_batches`, also stash one embedding per batch of this set and the next."""
+        prefetch_section("train")
         number, stash = get_batch_number(self._parameters, step), self._stash
         received = [
             neighbor.training_messages.pop(step, None) or neighbor.shared_messages.get(number)
@@ -108,6 +110,7 @@ class SplitTrainer:
             values["gradients"] = result.gradients
             if self._answered_steps and not is_optional:
                 self._answered_steps |= {key: step for key, _ in gradients_applied}
+        prefetch_section("select")
         stash.evict_entries(step)
         if shedder.keeps_batch(step + PIPELINE_DEPTH):
             entry = self._encode_batch(step + PIPELINE_DEPTH, origin)

@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 
 from splitcast.compiler.executor import allocate_aligned
+from splitcast.compiler.working_set import prefetch_section
 from splitcast.history.history import History
 from splitcast.history.site_history import SiteHistory
 from splitcast.model.batches import Batch
@@ -140,6 +141,7 @@ class QuantityModel:
             self._credited = credited
             self._budget.add_data(history.get_observed_days(), history.latest_timestamp or 0)
         result = self._backpropagate_labels(batch, embeddings, mask)
+        prefetch_section("optimize")
         member_rate, encoder_rate = 0.0, 0.0
         if result.trained_blocks:
             member_rate = self._budget.spend_update(MEMBER, self._use_count)

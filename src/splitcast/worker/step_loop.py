@@ -4,9 +4,11 @@ The loop is the same with and without replicas. What differs is behind `LoopPoli
 """
 
 import math
+import random
 from collections.abc import Callable
 from typing import Protocol
 
+from splitcast.compiler.working_set import prefetch_section, record_sections
 from splitcast.ipc.publication import Publication
 from splitcast.settings.site_configuration import SiteConfiguration
 from splitcast.system.clocks import read_monotonic
@@ -24,6 +26,9 @@ from splitcast.worker.runtime import SiteRuntime, TrainingEndedError
 from splitcast.worker.step_role import StepRole
 
 MAX_IDLE_DELAY_S = 0.1  # within the delay that a large site's step may have
+# Updates until a step's objects are recorded, which takes as long as 10 steps. The first recording
+# follows the start's traces and connections. Later ones replace outdated addresses.
+FIRST_RECORDING_DELAYS, LATER_RECORDING_DELAYS = range(16, 48), range(3000, 4200)
 
 
 class LoopPolicy(Protocol):
@@ -113,9 +118,29 @@ class StepLoop:
         self.policy = policy
         self._runtime, self._publisher = runtime, publisher
         self._follow_configuration = follow_configuration
+        self._schedule_recording(FIRST_RECORDING_DELAYS)
 
     def run_pass(self) -> None:
         """Wait for one event of the network or for the next deadline, and do what is due."""
+        engine = self._runtime.engine
+        update_count = engine.checkpoint.update_count
+        if (
+            update_count < self._recording_update_count
+            or engine.publisher.is_large  # its objects exceed the cache
+            or engine.shedder.is_shedding()
+        ):
+            self._wait_and_work()
+            return
+        record_sections(self._wait_and_work)
+        has_updated = engine.checkpoint.update_count > update_count
+        self._schedule_recording(LATER_RECORDING_DELAYS if has_updated else FIRST_RECORDING_DELAYS)
+
+    def _schedule_recording(self, delays: range) -> None:
+        """The delay is random, so that the sites of one machine record at different times."""
+        update_count = self._runtime.engine.checkpoint.update_count
+        self._recording_update_count = update_count + random.choice(delays)
+
+    def _wait_and_work(self) -> None:
         runtime, publisher = self._runtime, self._publisher
         self._follow_configuration()
         deadline = self.policy.wait_for_training()
@@ -128,8 +153,10 @@ class StepLoop:
         if step_time == 0:
             self._delay_idle_work(network)
         network.poll_connections(min(step_time, deadline, publisher.refresh_time))
-        self.policy.observe_network(network)
         if (now := read_monotonic()) >= step_time:
+            prefetch_section("receive")
+        self.policy.observe_network(network)
+        if now >= step_time:
             self._follow_configuration()
             try:
                 if self.policy.prepare_step():

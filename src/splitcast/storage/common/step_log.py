@@ -13,6 +13,7 @@ from pathlib import Path
 
 from msgspec import Struct, msgpack
 
+from splitcast.compiler.working_set import prefetch_section
 from splitcast.errors import CorruptStoreError, StorageError, StoreRemovedError
 from splitcast.storage.common.checksums import compute_checksum
 from splitcast.storage.common.commit_marker import CommitMarker
@@ -98,6 +99,7 @@ class StepLog:
             # A nearly full disk may have room for the entries alone.
             if (written_size := os.pwrite(descriptor, data, offset)) < size:
                 raise OSError("the write is incomplete")
+            prefetch_section("send")
             if is_growing:
                 self._file_size = offset + written_size
                 _drop_cached_pages(descriptor)
