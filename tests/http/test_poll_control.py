@@ -75,6 +75,10 @@ def test_bursts_of_posts_keep_the_latency_of_the_service_level(machine):
         machine.run_phase(54, 0.8, 0.05)
 
 
+def test_burst_just_after_the_first_requests_is_no_flood():
+    assert max(Machine().run_phase(4, 0.9, 1.5)) == BURST_PERIOD_S
+
+
 def test_lasting_wait_exhausts_the_reserve(machine):
     assert machine.run_phase(MAX_RESERVE_S + 1, 0.9, 1.5)[-1] > 0.03
     assert max(machine.run_phase(60, 0.9, 1.5)) == MAX_PERIOD_S

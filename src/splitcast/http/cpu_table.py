@@ -19,7 +19,7 @@ import numpy as np
 from splitcast.http.poll_control import MAX_SAMPLE_AGE_S, CpuSample, PollState, update_poll_state
 from splitcast.system.memory_file import SHARED_MEMORY_DIRECTORY, create_memory_file
 
-LAYOUT_VERSION = 1
+LAYOUT_VERSION = 2
 MIN_UPDATE_PERIOD_S = 0.1
 MAX_ROW_COUNT = 16384
 _STATE = struct.Struct(f"{len(PollState._fields)}d")

@@ -26,10 +26,11 @@ CHANGE_RATE = 2.5  # of the period's logarithm, per second
 LONG_PERIOD_S, LONG_INCREASE_RATE = 0.04, 0.2
 MAX_SAMPLE_AGE_S = 2.5
 MAX_UPDATE_STEP_S = 0.5
-# An interval's posts also delay the workers, for a few seconds. Servers that use no more than
-# USUAL_FACTOR times their usual time then stay within the latency of the service level, on a
-# reserve that the other seconds earn.
-USUAL_FACTOR, USUAL_TIME_CONSTANT_S = 1.25, 4.0
+# An interval's posts also delay the workers, for a few seconds. The period then stays within the
+# latency of the service level, on a reserve that the other seconds earn. A flood differs from such
+# a burst by both its rate of requests and its share of the CPUs.
+USUAL_FACTOR, USUAL_TIME_CONSTANT_S = 1.25, 3.0
+MIN_FLOOD_SHARE = 0.55
 BURST_PERIOD_S = 0.004
 MAX_RESERVE_S, RESERVE_GROWTH = 8.0, 0.25
 
@@ -47,8 +48,7 @@ class CpuSample(NamedTuple):
 class PollState(NamedTuple):
     time: float = -inf  # monotonic
     period_s: float = 0.0  # at 0, each request wakes its server
-    usual_cores: float = 0.0  # what the servers use while the workers do not wait
-    usual_response_rate: float = 0.0  # what they answer then
+    usual_response_rate: float = 0.0  # of all servers, while the workers do not wait
     reserve_s: float = MAX_RESERVE_S
 
 
@@ -56,31 +56,30 @@ def update_poll_state(state: PollState, samples: Floats, cpu_count: int, now: fl
     """`samples` has the fields of one `CpuSample` in each row."""
     if not 0 <= now - state.time <= MAX_SAMPLE_AGE_S:
         state = PollState(now)
-    _, period_s, usual_cores, usual_rate, reserve_s = state
+    _, period_s, usual_rate, reserve_s = state
     elapsed_s = min(now - state.time, MAX_UPDATE_STEP_S)
     samples = samples[np.abs(now - samples[:, 0]) <= MAX_SAMPLE_AGE_S]
     server_cores, response_rate = samples[:, 1:3].sum(axis=0).tolist()
     slack = 1 - _compute_wait_share(samples[:, 3], samples[:, 4]) / TARGET_WAIT_SHARE
     slack = min(max(slack, -2, 3 * (1 - server_cores / (MIN_SERVER_SHARE * cpu_count))), 1)
+    is_usual_rate = response_rate <= USUAL_FACTOR * usual_rate
     if slack >= 0:
         # While the overload lasts, a quick decrease would overshoot and starve the workers again.
-        has_ended = response_rate <= USUAL_FACTOR * usual_rate
-        period_s *= exp(-CHANGE_RATE * (slack if has_ended else slack**4) * elapsed_s)
+        period_s *= exp(-CHANGE_RATE * (slack if is_usual_rate else slack**4) * elapsed_s)
         if period_s <= BURST_PERIOD_S:
-            usual_cores += (server_cores - usual_cores) * elapsed_s / USUAL_TIME_CONSTANT_S
             usual_rate += (response_rate - usual_rate) * elapsed_s / USUAL_TIME_CONSTANT_S
             reserve_s = min(reserve_s + RESERVE_GROWTH * elapsed_s, MAX_RESERVE_S)
     else:
-        is_usual = period_s <= BURST_PERIOD_S and server_cores <= USUAL_FACTOR * usual_cores
-        max_period_s = BURST_PERIOD_S if is_usual and reserve_s > 0 else MAX_PERIOD_S
+        is_flood = not is_usual_rate and server_cores > MIN_FLOOD_SHARE * cpu_count
+        is_burst = period_s <= BURST_PERIOD_S and reserve_s > 0 and not is_flood
         period_s = min(
             max(period_s, 2 * MIN_PERIOD_S) * exp(CHANGE_RATE * slack**2 * elapsed_s),
             max(period_s, LONG_PERIOD_S) * exp(-LONG_INCREASE_RATE * slack * elapsed_s),
-            max_period_s,
+            BURST_PERIOD_S if is_burst else MAX_PERIOD_S,
         )
         reserve_s = max(reserve_s - elapsed_s, 0)
     period_s = period_s if period_s >= MIN_PERIOD_S else 0
-    return PollState(now, period_s, usual_cores, usual_rate, reserve_s)
+    return PollState(now, period_s, usual_rate, reserve_s)
 
 
 def _compute_wait_share(shares: Floats, wait_shares: Floats) -> float:
