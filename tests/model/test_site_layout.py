@@ -1,12 +1,21 @@
-from itertools import chain
+import math
+from itertools import chain, pairwise
 
 import numpy as np
 import pytest
 from msgspec.structs import astuple, replace
 
 from splitcast.model.edge_layout import SLOT_COUNT, compute_edge_slots
-from splitcast.model.road_graph import DIRECTIONS, partition_detectors
+from splitcast.model.road_graph import (
+    DIRECTIONS,
+    NEAREST_DETECTOR_COUNT,
+    build_adjacency,
+    compute_closeness,
+    iterate_nearest,
+    partition_detectors,
+)
 from splitcast.region.blocks import MAX_BLOCK_SIZE
+from splitcast.region.manifest import Link
 from splitcast.region.topology import extract_site_manifests
 from tests.model.support import create_hub_manifest, create_layout, create_manifest
 
@@ -86,3 +95,23 @@ def test_large_site_has_arrays_of_linear_size():
     closeness_count, membership_count = count_values(large)
     assert closeness_count <= len(DIRECTIONS) * (MAX_BLOCK_SIZE + SLOT_COUNT) * 2000
     assert membership_count <= 4.1 * count_values(small)[1]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_closeness_follows_the_nearest_detectors_in_the_order_of_their_ids(seed):
+    """The graphs have equal distances, parallel roads, loops and unreachable detectors."""
+    random, names = np.random.default_rng(seed), [f"d{index}" for index in range(150)]
+    pairs = [*pairwise(names[seed % 2 * 150 :]), *random.choice(names, (seed * 30, 2)).tolist()]
+    links = [Link(*pair, float(random.choice([0, 100, 100, 250.1]))) for pair in pairs]
+    detectors, slots = names[:40], {name: 20 + len(name) % 2 for name in names[40:90]}
+    expected = np.zeros((len(DIRECTIONS), 22, 40), np.float32)
+    typical_m = max(np.median([link.distance_m for link in links]), 1)
+    for index, (downstream, upstream) in enumerate(DIRECTIONS):
+        adjacency = build_adjacency(links, downstream=downstream, upstream=upstream)
+        for column, detector in enumerate(detectors):
+            rows = slots | {name: row for row, name in enumerate(names[column // 20 * 20 :][:20])}
+            nearest = [*iterate_nearest(adjacency, [detector])][1:NEAREST_DETECTOR_COUNT]
+            for name, distance_m in (item for item in nearest[::-1] if item[0] in rows):
+                decay_m = 3 * typical_m * (downstream + upstream)
+                expected[index, rows[name], column] = math.exp(-distance_m / decay_m)
+    np.testing.assert_array_equal(compute_closeness(links, detectors, 20, slots, 2), expected)

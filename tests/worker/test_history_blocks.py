@@ -14,6 +14,7 @@ import numpy as np
 import pytest
 
 from splitcast.history.history import History
+from splitcast.history.screening import snapshot
 from splitcast.history.site_history import SiteHistory
 from splitcast.region.manifest import Link
 from splitcast.schema.readings import ReadingBlock
@@ -21,7 +22,13 @@ from splitcast.storage.readings import appendices
 from splitcast.storage.readings.changes import ChangePlanner, run_operations
 from splitcast.storage.readings.operations import StoreReadings
 from splitcast.storage.readings.store import ReadingStore
-from splitcast.worker import history_block_state, history_builder, history_loader, history_queue
+from splitcast.worker import (
+    history_block_state,
+    history_builder,
+    history_file,
+    history_loader,
+    history_queue,
+)
 from splitcast.worker.history_file import HISTORY_DIRECTORY
 from splitcast.worker.history_loader import HistoryLoader
 from splitcast.worker.screening_file import ScreeningFile
@@ -480,4 +487,55 @@ def test_import_during_a_change_of_the_blocks_delays_no_post(store, monkeypatch,
         import_readings()
     site.follow_store()
     assert lock_states and not any(lock_states)
+    site.check_history()
+
+
+def test_large_site_starts_its_builders_before_its_engine(store, monkeypatch, built_ids):
+    site, partition = (
+        Site(store, is_started=False),
+        [tuple(x) for x in ["ab", "cd", "ef", "gh", "ijkl"]],
+    )
+    monkeypatch.setattr(history_queue, "MIN_PARALLEL_READING_COUNT", 0)
+    for has_files in (False, True):
+        history = SiteHistory(site.parameters, DETECTOR_IDS, LINKS, None, partition)
+        site.loader = HistoryLoader(store, history)
+        site.loader.start_reading_files()
+        assert {site.loader.states[x].is_building for x in history.blocks} == {not has_files}
+        site.loader.load_first_blocks()
+        site.follow_store()
+        site.check_history()
+    assert built_ids == []
+
+
+@pytest.mark.parametrize("page_count", [1, 3, 500])
+def test_damage_of_any_extent_invalidates_the_file(store, monkeypatch, page_count):
+    monkeypatch.setattr(history_file, "VERIFIED_SIZE", page_count * history_file.PAGE_SIZE)
+    loader = Site(store, day_count=6).loader
+    file = loader.states[block := loader.history.blocks[0]].file
+    _, data_file, index = file.verify_files(block)
+    descriptor, extents = data_file.fileno(), [*index.ring_extents, *index.other_extents]
+    assert index.other_extents
+    for start, size, _ in extents:
+        for offset in (start, start + size // 2, start + size - 1):
+            byte = os.pread(descriptor, 1, offset)
+            os.pwrite(descriptor, bytes([byte[0] ^ 1]), offset)
+            assert file.verify_files(block) is None
+            os.pwrite(descriptor, byte, offset)
+    assert file.verify_files(block)
+    data_file.truncate(max(start + size for start, size, _ in extents) - 1)
+    assert file.verify_files(block) is None
+
+
+def test_loaded_block_decodes_an_old_checkpoint_only_for_a_correction(store):
+    site = Site(store, day_count=6)
+    expected = site.loader.history.blocks[0].export_snapshot(includes_saved=True)
+    with patch.object(snapshot, "_decode_array", wraps=snapshot._decode_array) as decode_array:
+        site.loader = site.start_loader()
+        site.post_readings([site.row_count], "b")
+        site.follow_store()
+        assert not decode_array.called
+        site.post_readings([2 * DAY_ROWS + 9], "b", factor=12)
+        site.follow_store()
+        assert decode_array.called
+    assert site.loader.history.blocks[0].export_snapshot(includes_saved=True) == expected
     site.check_history()

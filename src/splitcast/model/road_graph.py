@@ -11,7 +11,7 @@ import numpy as np
 import xxhash
 
 from splitcast.region.manifest import Link
-from splitcast.schema.arrays import Floats
+from splitcast.schema.arrays import Floats, Integers
 
 NEAREST_DETECTOR_COUNT = 24
 SEARCHED_DETECTOR_COUNT = 128  # around a group, by `rank_groups`
@@ -124,14 +124,53 @@ def compute_closeness(
         {**slots, **{name: row for row, name in enumerate(detectors[start : start + block_size])}}
         for start in range(0, len(detectors), block_size)
     ]
+    columns = np.arange(len(detectors))
     typical_m = max(statistics.median([link.distance_m for link in links] or [1]), 1)
     for index, (downstream, upstream) in enumerate(DIRECTIONS):
         adjacency = build_adjacency(links, downstream=downstream, upstream=upstream)
         decay_m = 3 * typical_m * (downstream + upstream)
-        for column, detector in enumerate(detectors):
-            visible = blocks[column // block_size]
-            nearest = islice(iterate_nearest(adjacency, [detector]), 1, NEAREST_DETECTOR_COUNT)
-            for other, distance_m in reversed(list(nearest)):
-                if other in visible:
-                    closeness[index, visible[other], column] = math.exp(-distance_m / decay_m)
+        names, nearest, distances_m = _find_nearest(adjacency, detectors)
+        rows = np.array([[visible.get(name, -1) for name in names] for visible in blocks])
+        rows = rows[columns // block_size, nearest]
+        is_visible = (rows >= 0) & (distances_m < np.inf)
+        exponents = (-distances_m[is_visible] / decay_m).tolist()
+        cells = rows[is_visible] * len(detectors) + is_visible.nonzero()[1]
+        values = np.fromiter(map(math.exp, exponents), np.float32)  # equal on every processor
+        np.maximum.at(closeness[index].reshape(-1), cells, values)
     return closeness
+
+
+def _find_nearest(
+    adjacency: Adjacency, sources: Sequence[str]
+) -> tuple[list[str], Integers, Floats]:
+    """Run `iterate_nearest` from each of `sources` at once, which is twice as fast.
+
+    Return detector ids, and twice [rank, source]: the indexes among them of the detectors after the
+    source itself, and their distances. A distance is infinite if no further detector is reached.
+    """
+    reached, frontier = {*sources}, {*sources}
+    for _ in range(NEAREST_DETECTOR_COUNT):
+        frontier = {other for name in frontier for other, _ in adjacency.get(name, ())} - reached
+        reached |= frontier
+    names = sorted(reached)  # so that the first of equal distances has the lowest id
+    indexes = {name: index for index, name in enumerate(names)}
+    roads = [adjacency.get(name, []) for name in names]
+    successors = np.array([indexes.get(name, 0) for item in roads for name, _ in item], np.int64)
+    lengths_m = np.array([length_m for item in roads for _, length_m in item], np.float64)
+    degrees = np.array([*map(len, roads)])
+    stops, offsets = degrees.cumsum(), np.arange(len(sources)) * len(names)
+    queued = np.full(len(sources) * len(names), np.inf)  # [source, detector], flattened
+    is_open = np.ones(len(queued), np.bool_)
+    queued[[x + indexes[name] for x, name in zip(offsets.tolist(), sources, strict=True)]] = 0
+    nearest = np.empty((NEAREST_DETECTOR_COUNT, len(sources)), np.int64)
+    distances_m = np.empty(nearest.shape)
+    for rank in range(NEAREST_DETECTOR_COUNT):
+        nearest[rank] = current = queued.reshape(len(sources), -1).argmin(axis=1)
+        distances_m[rank] = queued[cells := offsets + current]
+        queued[cells], is_open[cells] = np.inf, False
+        counts = degrees[current]
+        road_indexes = (stops[current] - counts.cumsum()).repeat(counts) + np.arange(counts.sum())
+        cells = offsets.repeat(counts) + successors[road_indexes]
+        totals_m = distances_m[rank].repeat(counts) + lengths_m[road_indexes]
+        np.minimum.at(queued, cells, np.where(is_open[cells], totals_m, np.inf))
+    return names, nearest[1:], distances_m[1:]

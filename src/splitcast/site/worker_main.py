@@ -75,6 +75,7 @@ def _read_store_ids(state_directory: Path) -> list[tuple[int, int]]:
 
 
 def _run_worker(channel: Channel, arguments: WorkerArguments) -> None:
+    set_full_collection_threshold(FULL_COLLECTION_PERIOD)
     # A new interpreter would otherwise wait for LLVM's process, which looks like a hung worker.
     read_code = partial(channel.call_method, ServerInterface.get_machine_code)
     load_entry_point(list_supported_targets()[0], read_code)
@@ -105,7 +106,6 @@ def _run_worker(channel: Channel, arguments: WorkerArguments) -> None:
 
     signal.signal(signal.SIGTERM, stop_worker)
     gc.freeze()
-    set_full_collection_threshold(FULL_COLLECTION_PERIOD)
     channel.add_target(worker)
     channel.send_notification(ServerInterface.report_start)
     start_worker_thread = partial(start_thread, handle_failure)

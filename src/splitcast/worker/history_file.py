@@ -46,6 +46,7 @@ from splitcast.system.files import PRIVATE_MODE, sync_directory
 HISTORY_DIRECTORY = "history"
 PAGE_SIZE = 4096  # also the size from which an array gets an extent
 COMPARED_SIZE = 1024 * PAGE_SIZE
+VERIFIED_SIZE = 500 * PAGE_SIZE  # under 2 MiB, so that its buffer is reused without page faults
 # Linux caches a write as one folio, all of which a later write makes dirty.
 MAX_WRITE_SIZE = 16 * PAGE_SIZE
 MIN_CONCURRENT_SIZE = 1 << 20  # a smaller array is hashed in less time than regaining the GIL takes
@@ -322,15 +323,28 @@ def _read_damage_stamp(file: io.FileIO) -> tuple[int, int] | None:
 
 
 def _verify_extents(file: io.FileIO, extents: list[_Extent]) -> bool:
-    """It uses no mapping, in which an unreadable page would end the process with SIGBUS."""
-    buffer = memoryview(bytearray(COMPARED_SIZE))
+    """It uses no mapping, in which an unreadable page would end the process with SIGBUS.
+
+    Small extents share a read, since each release of the GIL costs a wait for it.
+    """
+    buffer, buffered = np.empty(VERIFIED_SIZE, np.uint8).data, range(0)  # its offsets in the file
+
+    def read_piece(start: int, stop: int) -> memoryview:
+        nonlocal buffered
+        if not buffered.start <= start <= stop <= buffered.stop:
+            buffered = range(start, start + os.preadv(file.fileno(), [buffer], start))
+        return buffer[start - buffered.start : min(stop, buffered.stop) - buffered.start]
+
     try:
-        for extent in {*extents}:
-            digest, end = xxhash.xxh3_128(), extent.offset + extent.size
-            for offset in range(extent.offset, end, COMPARED_SIZE):
-                count = os.preadv(file.fileno(), [buffer[: end - offset]], offset)
-                digest.update(buffer[:count])
-            if digest.digest() != extent.digest:
+        for start, size, expected in sorted({*extents}):
+            if size <= VERIFIED_SIZE:
+                actual = _compute_digest(read_piece(start, start + size))
+            else:
+                digest = xxhash.xxh3_128()
+                for offset in range(start, start + size, VERIFIED_SIZE):
+                    digest.update(read_piece(offset, min(offset + VERIFIED_SIZE, start + size)))
+                actual = digest.digest()
+            if actual != expected:
                 return False
         return os.fstat(file.fileno()).st_size > 0  # mmap rejects an empty file
     except OSError:

@@ -66,9 +66,14 @@ class HistoryLoader(StoreFollower):
         self._has_unused_files = True
 
     def start_reading_files(self) -> None:
-        """Verify a large site's files in the background, until `load_first_blocks` needs them."""
+        """Verify a large site's files in the background, until `load_first_blocks` needs them.
+
+        If the first one is invalid, the others probably are too, and the builders start at once.
+        """
         if len(self.history.blocks) > LOADING_THREAD_COUNT:
-            self._verify_first_files()
+            first = next(iter(self._verify_first_files().values()), None)
+            if not (first and first.result()) and self.queue.is_large(self.history.blocks):
+                self.load_first_blocks()
 
     def load_first_blocks(self, after_span: Callable[[], object] = lambda: None) -> None:
         """Load every valid file, however outdated. A small site also builds its other blocks."""

@@ -11,6 +11,7 @@ one piece, and a correction of today does not wait for the screening of an impor
 
 import logging
 import math
+import os
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -120,7 +121,9 @@ class HistoryQueue:
 
     def verify_files(self, blocks: Sequence[History]) -> Verifications:
         """Start it on other threads, which would slow each other down if they also unpickled."""
-        executor = ThreadPoolExecutor(LOADING_THREAD_COUNT, "history-file")
+        cpu_count = min(len(os.sched_getaffinity(0)), MAX_PROCESS_COUNT)
+        thread_count = max(cpu_count - 1, LOADING_THREAD_COUNT)
+        executor = ThreadPoolExecutor(thread_count, "history-file")
         futures = {x: executor.submit(self._states[x].file.verify_files, x) for x in blocks}
         executor.shutdown(wait=False)
         return futures

@@ -144,7 +144,8 @@ class Maintenance:
         history, publisher = runtime.engine.history, runtime.engine.serving_publisher
         self._monitor.feed.observe_age(publisher.get_origin(arrival_time), history.latest_timestamp)
         if runtime.network:
-            for block in take_turns(history.blocks):
+            # Before the first forecast, that would only delay it.
+            for block in take_turns(history.blocks if publisher.snapshot else ()):
                 prepare_typical(block, backend.get_origin() + history.grid.interval_s)
             self._monitor.observe_site()
             if backend.role:

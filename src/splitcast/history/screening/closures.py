@@ -29,6 +29,8 @@ def find_nearby_detectors(detector_ids: Sequence[str], links: Iterable[Link]) ->
     for link in links:
         adjacent[link.from_detector].add(link.to_detector)
         adjacent[link.to_detector].add(link.from_detector)
+    if not adjacent:
+        return np.empty((len(detector_ids), 0), np.int64)
     columns = {detector_id: column for column, detector_id in enumerate(detector_ids)}
     nearby = np.full((len(columns), MAX_NEARBY_DETECTORS), len(columns))
     for detector_id, column in columns.items():

@@ -4,7 +4,7 @@ import math
 from collections.abc import Mapping
 from dataclasses import replace
 from functools import partial
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import xxhash
@@ -78,7 +78,13 @@ from splitcast.history.screening.shifts import (
     ShiftInputs,
     ShiftMasks,
 )
-from splitcast.history.screening.snapshot import Day, Snapshot
+from splitcast.history.screening.snapshot import (
+    Day,
+    PackedState,
+    Snapshot,
+    pack_state,
+    unpack_state,
+)
 from splitcast.history.screening.speeds import (
     find_empty_intervals,
     find_speed_faults,
@@ -154,9 +160,18 @@ class Screener:
         self.first_state = self._empty_state  # at the start of the window's first day
         self.stop_row = 0  # of state
         self.has_unsaved_days = False
-        self._checkpoints: dict[int, ScreeningState] = {}  # row -> the state before it; ascending
+        # By ascending row: the state before it
+        self._checkpoints: dict[int, ScreeningState | PackedState] = {}
         self._summaries: dict[int, Floats] = {}  # day -> Statistics
         self._rules: DetectorRules | None = None
+
+    def __getstate__(self) -> dict[str, Any]:
+        """Pack the checkpoints that only a correction needs, so that loading creates few arrays."""
+        checkpoints = self._checkpoints.copy()
+        for row in [*checkpoints][1:]:
+            if row < self.stop_row - self._rows_per_day:
+                checkpoints[row] = pack_state(checkpoints[row])
+        return vars(self) | {"_checkpoints": checkpoints}
 
     def add_speed_columns(self) -> None:
         """Call it before the first speeds beside another target are screened."""
@@ -172,7 +187,7 @@ class Screener:
         if carryover := self.get_carryover():
             changed_row = max(changed_row, carryover.row)
         resumed_row = max((row for row in self._checkpoints if row <= changed_row), default=None)
-        state = self._empty_state if resumed_row is None else self._checkpoints[resumed_row]
+        state = self._empty_state if resumed_row is None else self._get_checkpoint(resumed_row)
         if resumed_row is None:
             resumed_row = changed_row // day_rows * day_rows
         start = max(resumed_row, oldest_row)
@@ -214,13 +229,17 @@ class Screener:
                 self._summaries[end // day_rows - 1] = summary
                 self.has_unsaved_days = True
             start = end
-        self.first_state, self.state = next(iter(self._checkpoints.values())), state
+        self.first_state, self.state = self._get_checkpoint(next(iter(self._checkpoints))), state
         self.stop_row = stop
         return is_replaced
 
     def create_snapshot(self, detector_ids: tuple[str, ...]) -> Snapshot:
         day_rows, days = self._rows_per_day, {}
-        checkpoints = {row: item for row, item in self._checkpoints.items() if row % day_rows == 0}
+        checkpoints = {
+            row: unpack_state(item)
+            for row, item in self._checkpoints.items()
+            if row % day_rows == 0
+        }
         for row in list(checkpoints)[:-1]:
             rows = range(row, row + day_rows)
             parts = self.causes.read_rows(rows), self.speed_causes.read_rows(rows)
@@ -265,8 +284,8 @@ class Screener:
         return stop
 
     def get_carryover(self) -> Carryover | None:
-        row, state = next(iter(self._checkpoints.items()), (0, self._empty_state))
-        if state.reference is None:
+        row = next(iter(self._checkpoints), 0)
+        if (state := self._get_checkpoint(row)).reference is None:
             return None
         first_day = row // self._rows_per_day
         return Carryover(row, state, {x: y for x, y in self._summaries.items() if x < first_day})
@@ -274,6 +293,14 @@ class Screener:
     def get_full_occupancy(self, reference: Reference) -> int:
         """Return the occupancy of a standstill. Beside another target, occupancy is a fraction."""
         return get_full_value(self._unit, reference) if self._target == "occupancy" else 1
+
+    def _get_checkpoint(self, row: int) -> ScreeningState:
+        """Return the state before row, or the empty one if row has no checkpoint."""
+        checkpoints = self._checkpoints
+        state = checkpoints.get(row, self._empty_state)
+        if not isinstance(state, ScreeningState):
+            state = checkpoints[row] = unpack_state(state)
+        return state
 
     def _set_carryover(self, carryover: Carryover | None) -> None:
         """Discard all other results. The next screen_from must cover every row."""
@@ -315,7 +342,7 @@ class Screener:
         One that begins on a day that began in another shift may recur daily, and does not count.
         """
         shift = final_state.level.shift
-        if earlier := self._checkpoints.get(first_row, self._empty_state).level.shift:
+        if earlier := self._get_checkpoint(first_row).level.shift:
             age_s = (first_row - earlier.first_row) * self._grid.interval_s
             is_ongoing = shift is not None and shift.first_row == earlier.first_row
             shift = earlier if is_ongoing or age_s > MAX_SHIFT_HOURS * HOUR_S else None

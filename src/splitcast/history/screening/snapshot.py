@@ -10,6 +10,7 @@ from typing import Any
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from splitcast.history.periods import Period, find_newest_starts
 from splitcast.history.ring import NO_ROW
@@ -22,6 +23,8 @@ from splitcast.history.screening.shifts import LevelState, Shift
 from splitcast.history.screening.state import ScreeningState, select_state_columns
 from splitcast.schema.arrays import Booleans, Floats, Integers, select_columns
 from splitcast.schema.time_grid import DAY_S, HOUR_S, TimeGrid
+
+PackedState = NDArray[np.uint8]  # an encoded ScreeningState
 
 
 class Day(msgspec.Struct):
@@ -40,10 +43,21 @@ class Snapshot(msgspec.Struct):
 
 
 def encode_snapshot(snapshot: Snapshot) -> bytes:
-    def encode_array(array: np.ndarray[Any, Any]) -> object:
-        return array.dtype.str, array.shape, array.tobytes()
+    return msgspec.msgpack.encode(snapshot, enc_hook=_encode_array)
 
-    return msgspec.msgpack.encode(snapshot, enc_hook=encode_array)
+
+def pack_state(state: ScreeningState | PackedState) -> PackedState:
+    if not isinstance(state, ScreeningState):
+        return state
+    return np.frombuffer(msgspec.msgpack.encode(state, enc_hook=_encode_array), np.uint8)
+
+
+def unpack_state(state: ScreeningState | PackedState) -> ScreeningState:
+    if isinstance(state, ScreeningState):
+        return state
+    return msgspec.msgpack.decode(
+        state.data, type=ScreeningState, dec_hook=lambda _, items: _decode_array(items)
+    )
 
 
 def decode_snapshots(contents: Sequence[bytes], detector_ids: tuple[str, ...]) -> Snapshot:
@@ -160,6 +174,10 @@ def add_faults(content: bytes, interval_s: int) -> bytes:
     for day in snapshot["days"].values():
         day["checksum"] = 0
     return encode_snapshot(snapshot)
+
+
+def _encode_array(array: np.ndarray[Any, Any]) -> object:
+    return array.dtype.str, array.shape, array.tobytes()
 
 
 def _decode_array(items: Any) -> Floats:
