@@ -10,6 +10,8 @@ Found by the model that fixed QE6, by reading. An uploader writes a day's table 
 
 **Still open.** A zero of the interval in progress, or of a document that ends within 3 minutes, is stored. No rule on that document can fix it: a feed whose clock is ahead sends the same bytes for an empty road, and dropping those was QE15.
 
-**Cost.** After a restart, a file that had future rows with traffic is parsed twice.
+**Cost.** After a restart, a file that had future rows with traffic is parsed twice. If the file system's clock was behind, measured zeros at the end of a file that is first read at a start can count as padding.
+
+**Failed attempt.** The second parse first reused the stream, which the CSV reader closes. `uptime/restart_revives_expired_readings.py` showed the `source_failed`.
 
 **Test.** tests/sources/test_open_source_bugs.py: `test_restart_does_not_store_the_zeros_that_filled_a_file`, and the expected failure `test_zeros_that_fill_the_last_minutes_of_a_file_are_not_stored`.

@@ -1,17 +1,21 @@
 """Inputs of pulled sources that are ambiguous unless more than one input is considered."""
 
+import gzip
+import os
 from io import BytesIO
 
 import pytest
 
 from splitcast.ingest.parser import create_site_parser
 from splitcast.ingest.samples.source import Source
+from splitcast.ingest.samples.timestamps import format_timestamp
 from splitcast.sources import http_source, mqtt_digests
 from tests.sources.test_directory_and_mqtt_sources import format_csv, read_all_files, write_file
 from tests.sources.test_http_source import create_mapping, get_query, list_codes
 from tests.sources.test_split_lanes import format_lanes
 from tests.support.feed_servers import format_reply, needs_mosquitto, run_broker, run_feed_server
 from tests.support.readings import START, create_configuration
+from tests.support.tables import create_workbook
 
 
 @needs_mosquitto
@@ -84,6 +88,24 @@ def test_restart_does_not_store_the_zeros_that_filled_a_file(site, tmp_path, wal
         site.start_source(directory=str(directory))
         read_all_files(site)
     assert site.get_flows() == {(0, "a"): 5}
+
+
+@pytest.mark.parametrize("last_flow", [0, 7])
+@pytest.mark.parametrize("name", ["day.csv", "day.csv.gz", "day.xlsx"])
+def test_rows_after_the_write_time_are_stored_unless_they_are_padding(
+    site, tmp_path, wall_clock, name, last_flow
+):
+    (directory := tmp_path / "in").mkdir()
+    flows = {minute: 5 if minute < 3 else last_flow for minute in range(30)}
+    rows = [["Time", "Detector", "Flow"]]
+    rows += [[format_timestamp(START + 60 * minute), "a", flow] for minute, flow in flows.items()]
+    content = "".join(";".join(map(str, row)) + "\n" for row in rows).encode()
+    content = gzip.compress(content) if name.endswith("gz") else content
+    (directory / name).write_bytes(create_workbook({"x": rows}) if "xlsx" in name else content)
+    os.utime(directory / name, (0, START + 170))
+    site.start_source(directory=str(directory))
+    assert not read_all_files(site).errors
+    assert site.get_flows() == {(minute, "a"): flow for minute, flow in flows.items() if flow}
 
 
 @pytest.mark.parametrize("placeholder", ["page", "offset"])

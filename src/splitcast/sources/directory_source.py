@@ -1,12 +1,14 @@
 """Reads each new or changed file of a directory. It never changes the directory."""
 
 import heapq
+import math
 import time
 from collections import defaultdict
 from contextlib import suppress
 from enum import IntEnum
 from pathlib import Path
 
+from splitcast.ingest.samples.report import ParsedReadings
 from splitcast.sources.directory_index import (
     MIN_UNCHANGED_S,
     DirectoryIndex,
@@ -159,14 +161,7 @@ class DirectoryPuller:
         self._forget_file(file)
         reader, start_cpu_s, is_padded = self._reader, time.process_time(), False
         try:
-            with (self._directory / file.name).open("rb") as stream:
-                document, _ = reader.open_document(stream, name)
-                if (write_time := file.get_write_time(time.time())) < self._start_time:
-                    results, is_padded = reader.parse_earlier_file(
-                        document, name, source_time, write_time
-                    )
-                else:
-                    results = reader.parse_documents([document], name, source_time)
+            results, is_padded = self._parse_without_padding(file)
             if self._is_current(file):  # otherwise a later scan finds the new version
                 poll.results = results
                 self._read_duration_s = WRITE_DURATION_S + time.process_time() - start_cpu_s
@@ -183,6 +178,28 @@ class DirectoryPuller:
             self._waiting.add_file(file, poll, wait, lambda: self._read_content(file))
         poll.errors = self._list_errors()
         return poll
+
+    def _parse_without_padding(self, file: FileVersion) -> tuple[list[ParsedReadings], bool]:
+        """Omit the zeros that filled the rest of `file`, if it was written before this process.
+
+        Also return whether it has such zeros, and no other row in the future.
+        """
+        if (write_time := file.get_write_time(time.time())) >= self._start_time:
+            return self._parse_file(file), False
+        results = self._parse_file(file, write_time)
+        if not any("future" in item.rejection_counts for item in results):
+            return results, False
+        (result,) = results
+        max_start = result.findings.future_rows.find_padding_start(result.accepted_count > 0)
+        if max_start != write_time:
+            results = self._parse_file(file, max_start)
+        return results, max_start <= time.time()
+
+    def _parse_file(self, file: FileVersion, max_start: float = math.inf) -> list[ParsedReadings]:
+        source_time, name = self._index.source_times[file], format_file_name(file.name)
+        with (self._directory / file.name).open("rb") as stream:
+            document, _ = self._reader.open_document(stream, name)
+            return self._reader.parse_documents([document], name, source_time, max_start)
 
     def _is_current(self, file: FileVersion) -> bool:
         return identify_file(file.name, (self._directory / file.name).stat()) == file

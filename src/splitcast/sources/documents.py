@@ -190,23 +190,6 @@ class DocumentReader:
                     parser.sum_remaining_parts()
         return results
 
-    def parse_earlier_file(
-        self, stream: IO[bytes], name: str, source_time: int, write_time: float
-    ) -> tuple[list[ParsedReadings], bool]:
-        """Parse a file without the zeros that filled its rest at the Unix time `write_time`.
-
-        Also return whether it has such zeros, and no other row in the future.
-        """
-        results = self.parse_documents([stream], name, source_time, write_time)
-        if not any("future" in item.rejection_counts for item in results):
-            return results, False
-        (result,) = results
-        max_start = result.findings.future_rows.find_padding_start(result.accepted_count > 0)
-        if max_start != write_time:
-            stream.seek(0)
-            results = self.parse_documents([stream], name, source_time, max_start)
-        return results, max_start <= time.time()
-
     def parse_independent_documents(self, contents: list[bytes]) -> ParsedReadings | None:
         """Parse small documents as one input, which is much faster than one at a time.
 

@@ -59,6 +59,9 @@ class ReadContext:
     max_start: float = np.inf  # a row that starts later counts as future, even if it is past
     lane_history: LaneHistory | None = None  # of a pulled source; each input updates it
 
+    def get_future_limit(self) -> float:
+        return min(self.now, self.max_start)
+
 
 class _Run(NamedTuple):
     """A batch in the spool, sorted by hour."""
@@ -231,7 +234,7 @@ class SampleSet:
             yield window
 
     def reject_future(self, samples: Samples, starts: NDArray[np.int64], subject: str) -> Samples:
-        limit = min(self.context.now, self.context.max_start)
+        limit = self.context.get_future_limit()
         if not np.count_nonzero(is_future := starts > limit):
             return samples
         is_counted = is_future & (samples["period_s"] != REJECTED) & has_value(samples)
@@ -359,8 +362,9 @@ class SampleSet:
         # An end time is compared with the clock again, once its period is known.
         starts = samples["timestamp"] - HOUR_S * self.is_end_time
         if len(self.reject_future(samples, starts, "{time} is in")) < len(samples):
-            samples["period_s"][(starts > self.context.now) & (samples["period_s"] == 0)] = REJECTED
-            limits = self.context.now + HOUR_S * (samples["period_s"] == REJECTED)
+            limit = self.context.get_future_limit()
+            samples["period_s"][(starts > limit) & (samples["period_s"] == 0)] = REJECTED
+            limits = limit + HOUR_S * (samples["period_s"] == REJECTED)
             samples = samples[starts <= limits]
         if not len(samples):
             return
