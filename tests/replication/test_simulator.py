@@ -204,11 +204,13 @@ def test_successor_serves_the_newest_forecast_of_the_last_step(cut_delay_s):
     assert (served[:2] == (5, renewed)) == (cut_delay_s > 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RP19: only the trainer served it")
-def test_successor_serves_a_renewal_whose_grants_were_lost():
+@pytest.mark.parametrize("informed_index", [None, 0, 1])
+def test_successor_serves_nothing_older_than_a_renewal_whose_grants_were_lost(informed_index):
     site, run_until, (trainer, *others) = start_site()
     trainer.worker_stall_end, renewed = 60, b"99 0"
     run_until(4.2)
+    if informed_index is not None:
+        site.cut_ends[trainer.name, others[1 - informed_index].name] = 60
     node, now = trainer.core.node, trainer.read_clock(site.time)
     publication = LeasedForecast(site.checker.highest_step, renewed, now)
     node.publish_forecast(node.leader.epoch, publication, now)
@@ -217,9 +219,15 @@ def test_successor_serves_a_renewal_whose_grants_were_lost():
     site.cut_ends |= {(trainer.name, each.name): 60 for each in others}
     for each in others:
         each.core.node.follower.leases.accept_grant = lambda _: None
-    while site.find_leader() not in others or not site.find_leader().ready.trainer_lease:
+    served = set()
+    while max(served, default=(0,))[0] <= publication.step:
         site.run_next_event()
-    assert site.find_leader().ready.read_lease.publication.forecast == renewed
+        assert site.time < 10
+        if (leader := site.find_leader()) in others and (
+            active := leader.core.node.leader.leases.active
+        ):
+            served.add(active[:2])
+    assert {forecast for step, forecast in served if step <= publication.step} <= {renewed}
 
 
 @pytest.mark.xfail(

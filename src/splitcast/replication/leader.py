@@ -22,6 +22,7 @@ from splitcast.replication.messages import (
     Outbox,
     Proposal,
     Removal,
+    Renewal,
     Standing,
     Step,
 )
@@ -115,6 +116,7 @@ class Leader:
         self._write_test = 0, -math.inf  # the index of an empty entry, and when it was appended
         self._admission_times: dict[tuple[str, Position], float] = {}  # when each was first seen
         self._renewal: tuple[LeasedForecast, float] | None = None  # with the time of its arrival
+        self.announced_renewal: Renewal = 0, 0, 0
 
     @property
     def has_committed(self) -> bool:
@@ -135,8 +137,10 @@ class Leader:
     def publish_forecast(self, publication: LeasedForecast, now: float) -> None:
         """A renewal within a step is not in the log, so a leader that is cut off serves none."""
         self._renewal = None
-        if self.leases.active and self.leases.active.step == publication.step:
+        if version := self.leases.find_renewal_version(publication.step):
             self._renewal = publication, now
+            last_step = step.number if (step := self._log.find_last_step()) else publication.step
+            self.announced_renewal = self.epoch, version, last_step
             self._request_confirmation(now)
         else:
             self.leases.publish(publication)
@@ -442,5 +446,6 @@ class Leader:
             engine_start_index=self._log.engine_start_index,
             applied_range=self._log.get_applied_range(),
             majority_wall_time=None if wall_offset is None else now + wall_offset,
+            renewal=self.announced_renewal,
         )
         self._outbox.append((name, message))

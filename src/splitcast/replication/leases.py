@@ -68,7 +68,7 @@ class LeaseGrantor:
         self._timing = timing
         self.generation = 0
         self.active: LeasedForecast | None = None
-        self._version = 0
+        self.version = 0
         self._pending: LeasedForecast | None = None
         self._grants: dict[int, _Grant] = {}
         self._late_holders: set[int] = set()
@@ -77,7 +77,7 @@ class LeaseGrantor:
 
     def inherit_leases(self, publication: LeasedForecast | None, expiry: float) -> None:
         """A predecessor's leases on `publication` cannot be revoked, and last until `expiry`."""
-        self.active, self._version = publication, 1
+        self.active, self.version = publication, 1
         self._grants[0], self._late_holders = _Grant(expiry, 0, 0), {0}
 
     def cancel_publication(self) -> None:
@@ -87,6 +87,15 @@ class LeaseGrantor:
     def publish(self, publication: LeasedForecast) -> None:
         """The step of `publication` must be committed, and no lower than any earlier one."""
         self._pending = publication
+
+    def find_renewal_version(self, step: int) -> int | None:
+        """Return the highest version that a further publication of `step` can get, or None.
+
+        None means that it is the first of that step.
+        """
+        if self._pending and self._pending.step == step:
+            return self.version + 2
+        return self.version + 1 if self.active and self.active.step == step else None
 
     def observe_request(self, request: Acknowledgment, now: float) -> None:
         grant = self._grants.get(request.incarnation)
@@ -103,7 +112,7 @@ class LeaseGrantor:
             return False
         if not self._grants or (self.active and self.active.step == self._pending.step):
             self.active, self._pending = self._pending, None
-            self._version += 1
+            self.version += 1
             self._end_revocation(self._late_holders & self._grants.keys())
         elif self._revoked_at is None and self._late_holders.isdisjoint(self._grants):
             self.generation += 1
@@ -124,11 +133,11 @@ class LeaseGrantor:
             return None
         if expiry <= now or (
             previous
-            and previous.publication_version == self._version
+            and previous.publication_version == self.version
             and expiry < previous.expiry + timing.heartbeat_period_s / 2
         ):
             return None
-        self._grants[holder] = _Grant(expiry, self.generation, self._version)
+        self._grants[holder] = _Grant(expiry, self.generation, self.version)
         return LeaseGrant(
             epoch=request.epoch,
             incarnation=holder,
@@ -136,9 +145,9 @@ class LeaseGrantor:
             duration_s=(expiry - received_at) * timing.drift_factor,
             input_validity_s=(self.active.input_expiry - received_at) * timing.drift_factor,
             lease_generation=self.generation,
-            publication_version=self._version,
+            publication_version=self.version,
             step=self.active.step,
-            forecast=None if request.publication_version == self._version else self.active.forecast,
+            forecast=None if request.publication_version == self.version else self.active.forecast,
         )
 
     def get_deadline(self) -> float:

@@ -75,6 +75,11 @@ class Standing(IntEnum):
     VERIFIED = 3  # it has caught up, and its witness shows that it has lost no write since
 
 
+# A forecast that replaces another within a step: its epoch, its publication version, and the last
+# step in its leader's log. A majority learns of it before any replica serves it.
+Renewal = tuple[int, int, int]
+
+
 class _Message(Struct, frozen=True, array_like=True):
     epoch: int
 
@@ -94,6 +99,7 @@ class Vote(_Message, frozen=True, tag="Vote"):
     durable_entry: Position
     is_durable: bool  # False from a failed disk; the vote then only shows that its log is no newer
     admissions: dict[str, Position] = {}  # see `Log`
+    renewal: Renewal | None = None  # the newest one; None if no leader is known since its start
 
 
 class Append(_Message, frozen=True, tag="Append"):
@@ -120,6 +126,7 @@ class Append(_Message, frozen=True, tag="Append"):
     applied_range: tuple[int, int] = (0, 0)  # see `Log.get_applied_range`
     engine_start_index: int = 0  # see `Log`
     base_step: Position | None = None  # in both logs; the connection codes the steps from this one
+    renewal: Renewal = (0, 0, 0)  # the leader's newest
 
 
 class Acknowledgment(_Message, frozen=True, tag="Acknowledgment"):

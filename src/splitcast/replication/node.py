@@ -19,6 +19,7 @@ monotonic time.
 
 import math
 import random
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -49,6 +50,7 @@ from splitcast.replication.messages import (
     Outbox,
     Proposal,
     Removal,
+    Renewal,
     Standing,
     Step,
     Vote,
@@ -87,6 +89,8 @@ class Node:
         self.is_takeover = False  # the last election followed a recent step, and could lose none
         self._succession: Succession | None = None
         self._previous_lease: ReadLease | None = None  # of an earlier epoch
+        self._previous_version = 0, 0  # that lease's epoch and publication version
+        self._renewal: Renewal | None = None  # see `Vote`
         self._initial_values = initial_values
         self._campaign: Campaign | None = None
         self.timing = timing
@@ -319,6 +323,16 @@ class Node:
             if previous and previous.step == step and previous.forecast is not forecast:
                 self._renewal_time = now
 
+    def _observe_renewal(self, renewal: Renewal) -> None:
+        self._renewal = max(self._renewal or renewal, renewal)
+
+    def _may_lack_renewal(self, step: Step, votes: Iterable[Vote]) -> bool:
+        """Return whether a replica may have served a newer forecast than this one has of `step`."""
+        return any(
+            renewal is None or (renewal[2] >= step.number and renewal[:2] > self._previous_version)
+            for renewal in (self._renewal, *(vote.renewal for vote in votes))
+        )
+
     def _observe_voter(self, name: str) -> None:
         """A sole voter has written every addition, so an unknown voter proves its disk old."""
         log = self.log
@@ -349,7 +363,12 @@ class Node:
     def _resign(self) -> None:
         """The followers' read leases last until the leader's own would have ended."""
         self._previous_lease = self.get_read_lease()
+        if self.follower and self.follower.leases.lease:
+            self._previous_version = self.log.vote.epoch, self.follower.leases.publication_version
         if self.leader:
+            if self.leader.leases.active:
+                self._previous_version = self.leader.epoch, self.leader.leases.version
+            self._observe_renewal(self.leader.announced_renewal)
             self._promised_to, self.health.isolation_time = None, math.inf
             self._promise_expiry = max(self._promise_expiry, self.leader.lease_expiry)
             self.leader = self._succession = None
@@ -375,6 +394,7 @@ class Node:
                 self.health.slow_link_time, self._deferral_end = now, -math.inf
         self._make_promise(sender, now)
         self._standings.clear()
+        self._observe_renewal(message.renewal)
         if (
             message.majority_wall_time is not None
             and message.sent_at >= self.follower.append_sent_at
@@ -437,7 +457,8 @@ class Node:
         answer = Vote(
             vote.epoch, request, is_granted, vote.standing, vote.admission, position, is_durable
         )
-        self.outbox.append((sender, replace(answer, admissions=self.log.admissions)))
+        answer = replace(answer, admissions=self.log.admissions, renewal=self._renewal)
+        self.outbox.append((sender, answer))
 
     def _is_disk_stalled(self, now: float) -> bool:
         return now - self.health.write_time > self.timing.lease_s
@@ -542,18 +563,16 @@ class Node:
         ):
             return
         if not campaign.is_prevote:
-            promise_times = {voter: vote.request.sent_at for voter, vote in votes.items()}
             is_recent = now - self._step_time < timing.min_tenure_s
             self.is_takeover = is_recent and is_verified_quorum(log.group, standings)
-            self._become_leader(campaign, promise_times, now)
+            self._become_leader(campaign, votes, now)
         elif is_verified_quorum(log.group, standings):
             self._start_campaign(campaign.epoch, now)
         else:
             self._start_campaign(draw_next_era(campaign.epoch, self._random), now)
 
-    def _become_leader(
-        self, campaign: Campaign, promise_times: dict[str, float], now: float
-    ) -> None:
+    def _become_leader(self, campaign: Campaign, votes: dict[str, Vote], now: float) -> None:
+        promise_times = {voter: vote.request.sent_at for voter, vote in votes.items()}
         timing, log, handover = self.timing, self.log, campaign.handover
         self._campaign, self.has_caught_up = None, True
         self._standings.clear()
@@ -561,6 +580,8 @@ class Node:
         log.record_admission(self.name)
         is_recent = now - self._step_time < timing.max_forecast_age_s
         step = log.find_last_step() if is_recent else None
+        if step and self._may_lack_renewal(step, votes.values()):
+            step = None
         served = self._previous_lease.publication if self._previous_lease else None
         if handover and handover.forecast is not None:  # a later step's may lack blocks
             step = None
