@@ -21,16 +21,26 @@ def test_count_that_freezes_every_morning_stays_stuck(day_count):
     assert np.isnan(corridor.history.read_means(np.array([origin]))[0, 3])
 
 
-SHORT_FREEZE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="QI6: short stuck runs raise the rate of repeats"
+@pytest.mark.parametrize(
+    ("lead_s", "duration_s"), [(6300, 5 * HOUR_S), (6300, 6000), (1800, 5 * HOUR_S), (900, 6000)]
 )
-
-
-@pytest.mark.parametrize("duration_s", [5 * HOUR_S, pytest.param(6000, marks=SHORT_FREEZE)])
-def test_count_that_freezes_before_midnight_stays_stuck(duration_s):
+def test_count_that_freezes_before_midnight_stays_stuck(lead_s, duration_s):
     end = MONDAY + 50 * DAY_S
     corridor = Corridor(end=end, detector_count=8)
-    for start in range(MONDAY + 14 * DAY_S - 6300, end - DAY_S, DAY_S):
+    for start in range(MONDAY + 14 * DAY_S - lead_s, end - DAY_S, DAY_S):
         rows = corridor.select_rows(start, start + duration_s)
         corridor.flow[rows, 3] = corridor.flow[rows.start, 3]
     assert corridor.advance_to(start + HOUR_S) == {"stuck": ["d3"]}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="QI6: a speed's stuck runs raise the rate of repeats"
+)
+def test_speed_that_freezes_every_morning_stays_stuck():
+    end = MONDAY + 50 * DAY_S
+    corridor = Corridor(end, "speed", 8)
+    for start in range(MONDAY + 14 * DAY_S + 5 * HOUR_S, end, DAY_S):
+        rows = corridor.select_rows(start, start + 5 * HOUR_S)
+        corridor.speed[rows, 3] = corridor.speed[rows.start, 3]
+    corridor.advance_to(start + HOUR_S)
+    assert np.isnan(corridor.history.read_means(np.array([start + HOUR_S]))[0, 3])

@@ -26,6 +26,7 @@ from splitcast.schema.time_grid import HOUR_S
 
 MIN_CHANGE_COUNT = 4  # for a detector to have varied; a failed one may change its constant
 MIN_STUCK_COUNT = 10  # vehicles; smaller counts repeat by chance
+MAX_DAILY_FREEZE_COUNT = 3  # of one detector
 MIN_UNIT_FACTOR = 4  # a smaller one is a plausible change of the traffic
 MIN_UNIT_NATS = 20.0  # negative log probability that so many counts are multiples by chance
 
@@ -139,6 +140,28 @@ def find_hourly_rates(
         multiple_counts=counts[-1].astype(np.int64),
         is_rate=is_rate[-1].copy(),
     )
+
+
+def find_freezes(counts: Floats, is_repeat: Booleans, max_length: int) -> tuple[Integers, Integers]:
+    """Return the rows and columns of the repeats in a day's exceptional runs of up to max_length.
+
+    Those have at least 4 counts and are longer than the detector's other runs, so a feed of evenly
+    divided totals has none. is_repeat is true where a count equals the previous one.
+    """
+    rows, columns = np.divmod(
+        np.flatnonzero(is_repeat[:-2] & is_repeat[1:-1] & is_repeat[2:]), counts.shape[1]
+    )
+    keys = np.sort((columns * len(counts) + rows)[counts[rows, columns] >= MIN_STUCK_COUNT])
+    firsts = np.flatnonzero(np.diff(keys, prepend=-2) != 1)
+    lengths = np.diff(firsts, append=len(keys)) + 3
+    columns, starts = np.divmod(keys[firsts], len(counts))
+    order = np.lexsort((-lengths, columns))
+    lengths, starts = lengths[order], starts[order]
+    usual = columns.searchsorted(columns) + MAX_DAILY_FREEZE_COUNT  # the next longest run
+    has_usual = usual < columns.searchsorted(columns, "right")
+    is_freeze = (lengths > lengths.take(usual, mode="clip") * has_usual) & (lengths <= max_length)
+    offsets, runs = np.nonzero(np.arange(max_length)[:, None] < lengths[is_freeze] - 1)
+    return starts[is_freeze][runs] + offsets, columns[is_freeze][runs]
 
 
 def mark_run_starts(values: Floats, causes: Causes, cause: np.uint8, max_length: int = 0) -> Causes:

@@ -13,6 +13,7 @@ from splitcast.compiler.row_loops import (
 )
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
 from splitcast.history.screening.evidence import has_unit_factor
+from splitcast.history.screening.faults import find_freezes
 from splitcast.history.screening.recurrence import find_recurring_levels
 from splitcast.schema.arrays import (
     Booleans,
@@ -91,8 +92,14 @@ class Reference:
     is_supported: Booleans  # enough days show that a far higher value is no normal traffic
 
 
-def summarize_day(values: Floats, causes: Causes, speeds: Floats, ceiling: Floats) -> Floats:
-    """Return the Statistics [field, hour, D] of a whole day. Arrays are [row, D]."""
+def summarize_day(
+    values: Floats, causes: Causes, speeds: Floats, ceiling: Floats, max_freeze_length: int
+) -> Floats:
+    """Return the Statistics [field, hour, D] of a whole day. Arrays are [row, D].
+
+    The rate of repeats omits freezes of up to max_freeze_length counts, which is 0 for other
+    targets. A daily one would otherwise raise it until no run can be proven.
+    """
     rows_per_hour = len(values) // HOURS
     ones = np.ones(rows_per_hour, np.float32)
     # A doubted level may be real. The quantiles over the days ignore one that does not recur.
@@ -113,7 +120,10 @@ def summarize_day(values: Floats, causes: Causes, speeds: Floats, ceiling: Float
     changes = np.square(roots - np.roll(roots, 1, axis=0))
     counts, pair_counts = sum_hours(usable >= 0), sum_hours(changes >= 0)
     lowest = np.fmin.reduce(usable)
-    has_floor = sum_hours((changes == 0) & (usable == lowest)) > 0
+    is_repeat, is_pair = changes == 0, (changes >= 0) & (usable > 0)
+    has_floor = sum_hours(is_repeat & (usable == lowest)) > 0
+    if max_freeze_length:
+        is_pair[find_freezes(usable, is_repeat, max_freeze_length)] = False
     with np.errstate(invalid="ignore", divide="ignore"):
         noise = np.sqrt(sum_hours(zero_missing(changes)) / pair_counts)
         rejected = _summarize_rejected(values, causes * ~is_excessive)
@@ -125,8 +135,7 @@ def summarize_day(values: Floats, causes: Causes, speeds: Floats, ceiling: Float
         statistics = Statistics(
             mean=sum_hours(zero_missing(usable)) / counts,
             noise=noise,
-            repeat_rate=sum_hours((changes == 0) & (usable > 0))
-            / sum_hours((changes >= 0) & (usable > 0)),
+            repeat_rate=sum_hours(is_repeat & is_pair) / sum_hours(is_pair),
             zero_rate=np.where(
                 counts > 0, sum_hours(is_working & (values == 0)) / sum_hours(is_working), np.nan
             ),
