@@ -352,10 +352,8 @@ class Screener:
         values = self._targets.read_rows(rows)
         causes = mark_run_starts(values, self.causes.read_rows(rows), Cause.DEAD)
         # Other stuck runs teach that a speed rests at one value, or that hourly totals are divided.
-        if self._tolerances.is_count:
-            causes = mark_run_starts(
-                values, causes, Cause.STUCK, 2 * count_run_rows(self._grid.interval_s)
-            )
+        if max_length := 2 * count_run_rows(self._grid.interval_s) * self._tolerances.is_count:
+            causes = mark_run_starts(values, causes, Cause.STUCK, max_length)
         # The first readings of a detector that counts later in the day may be those of its night.
         is_first_day = np.isnan(reference.typical).all(axis=0) & (values > 0).any(axis=0)
         causes[(causes == Cause.DEAD) & is_first_day] = Cause.NONE
@@ -368,7 +366,7 @@ class Screener:
                 mark_run_starts(sent, self.speed_causes.read_rows(rows), Cause.STUCK) == Cause.NONE
             )
             speeds = select_values(is_learned, sent)
-        return summarize_day(values, causes, speeds, reference.ceiling)
+        return summarize_day(values, causes, speeds, reference.ceiling, max_length)
 
     def _begin_rows(
         self, row: int, state: ScreeningState, confirmations: list[Period]
@@ -666,7 +664,7 @@ class Screener:
             )
             faults = faults._replace(closed_times=closed_times)
             if is_closed.any():
-                high_counts = self._count_high_readings(start, causes, all_stop_times)
+                high_counts = self._count_high_readings(start, causes * is_present, all_stop_times)
                 is_traffic = high_counts >= MIN_TRAFFIC_READINGS
                 if is_traffic.any():
                     zero_rates = state.reference.zero_rate[hours]
@@ -822,7 +820,7 @@ class Screener:
         causes = np.vstack([self.causes.read_rows(range(start - hour_rows, start)), causes])
         values = self._targets.read_rows(range(start - hour_rows - 1, stop))
         is_high = (causes == Cause.SPIKE) | (causes == Cause.EXCESS)
-        is_high &= ~np.isin(values[1:], ERROR_CODES)
+        is_high &= (values[1:] > 0) & ~np.isin(values[1:], ERROR_CODES)
         totals, after_zeros = (
             sum_runs(is_high, np.False_),
             sum_runs(is_high & (values[:-1] == 0), np.False_),
