@@ -1,6 +1,6 @@
 # RP19: a successor serves a wrong or earlier origin
 
-State: partly fixed
+State: fixed
 
 Found by the independent tester `replicas`, a model. After the trainer's clock jumped by 3 h, its successor served that
 origin in 5 of 24 jumps. The tester `record` saw the origin go backward after elections.
@@ -15,16 +15,20 @@ It now serves a renewal only after a majority has answered a later heartbeat, wh
 were full, a successor also served the step that had waited for its commit, with its old origin (11 of 42,270 answers).
 It now waits for its own first step if it has seen a later renewal.
 
-What remains: the trainer can be cut off between that answer and the arrival of the renewal. The successor then serves
-the previous origin until its first step. The step is right. Renewing only with a committed step would end that, but
-would freeze the origin while all disks are full.
+The trainer could still be cut off between that answer and the arrival of the renewal, and its successor then served the previous
+origin. The heartbeat that a majority answers now announces the renewal, and each vote repeats the newest announcement. So a successor
+learns of every renewal that can have been served. If it lacks that forecast, or a voter has known no leader since its start, it waits for its own first step.
+Renewing only with a committed step would have frozen the origin while all disks are full.
+
+Cost: three more integers in a heartbeat and a vote, and the wait for the first step in those cases. With `kill-trainer` and `isolate-trainer` at 3 sites on 2 cores of a
+busy machine, the serving gaps were 0.12 to 0.38 s. One earlier run of `kill-trainer` without the change had 0.19 to 0.28 s.
 
 Another attempt was not kept: a successor withheld an inherited forecast whose origin precedes the current interval. That needs
 no message, but applies to every failover in the first seconds of an interval, where the bug needs one within a round trip. The
 serving gap rose from 0.12-0.18 s to 0.19-0.30 s. With a restarting worker at the successor it rose from 0.2 s to 1.1 s, with 503s,
 since serving then waits for a worker.
 
-Test: `tests/site/test_replica.py::test_step_of_a_wrong_wall_clock_does_not_enter_the_log` and
+Test: `tests/replica/test_replica.py::test_step_of_a_wrong_wall_clock_does_not_enter_the_log` and
 `tests/replication/test_simulator.py::test_successor_serves_the_newest_forecast_of_the_last_step`,
-`test_successor_serves_no_step_that_is_older_than_a_renewal`, and the expected failure
-`test_successor_serves_a_renewal_whose_grants_were_lost`.
+`test_successor_serves_no_step_that_is_older_than_a_renewal`, and
+`test_successor_serves_nothing_older_than_a_renewal_whose_grants_were_lost`. That replaces an expected failure which required the lost forecast itself.
