@@ -38,6 +38,7 @@ from splitcast.schema.time_grid import HOUR_S
 from splitcast.storage.readings.changes import ChangePlanner, run_operations
 from splitcast.storage.readings.operations import StoreReadings
 from splitcast.storage.readings.store import ReadingStore
+from splitcast.storage.steps.checkpoints import initialize_checkpoints
 from splitcast.worker.history_file import HISTORY_DIRECTORY
 from splitcast.worker.screening_file import SCREENING_FILE
 from verification.client import SiteClient
@@ -87,7 +88,9 @@ class Hub:
             changes = store.list_changes()
             run_operations(store.apply_operation, planner.plan_finalization(changes, time.time()))
         self.store_feed(end)
-        shutil.rmtree(self.state_directory / HISTORY_DIRECTORY, ignore_errors=True)
+        for name in (HISTORY_DIRECTORY, "checkpoints", "archive"):
+            shutil.rmtree(self.state_directory / name, ignore_errors=True)
+        initialize_checkpoints(self.state_directory)
         (self.state_directory / SCREENING_FILE).unlink(missing_ok=True)
 
     def store_feed(self, end: int) -> None:
@@ -172,7 +175,7 @@ def read_cpu_times(cpus: list[int]) -> np.ndarray:
 @click.option("--sites", "site_count", default=national.FULL_SITE_COUNT)
 @click.option("--size", default=1.0, help="Multiplies the detectors of the hub and the cities.")
 @click.option("--feed-hours", default=2, help="A site saves each block after this many.")
-@click.option("--settle", "settle_s", default=10.0, help="Seconds from each start to its kill.")
+@click.option("--settle", "settle_s", default=15.0, help="Seconds from each start to its kill.")
 @click.option("--python", default=sys.executable, help="The interpreter of the version to time.")
 @click.option("--base-port", default=20000, help="First port of a new region.")
 def main(directory, cpus, neighbor_cpus, site_count, size, feed_hours, settle_s, python, base_port):

@@ -47,7 +47,7 @@ MAX_PROCESS_COUNT = 8
 MIN_EXPORTED_BLOCK_COUNT = 8  # the worker writes the screening file of fewer within a second
 POLL_PERIOD_S = 0.25
 STALL_TIMEOUT_S = 15.0  # above the wait for another process that generates the machine code
-HEAP_BLOCK_BYTES = 9 << 20  # above the size of a chunk of 20,000 detectors
+HEAP_BLOCK_BYTES = 16 << 20  # above the size of a ring, and of a chunk of 40,000 detectors
 
 
 # Write the blocks' files from the store; screen what those files have; write the screening file.

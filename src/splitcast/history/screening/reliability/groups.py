@@ -22,15 +22,18 @@ def run_groups(
     returns the state after each bin, and then its outputs. Padded bins and columns are NaN.
     """
     bin_count, width = len(rows[0]), state.shape[-1]
-    shape = bin_count + -bin_count % GROUP_LENGTH, sum([item.shape[1] for item in rows])
-    padded = np.empty((*shape, compute_padded_width(width)), np.float32)
-    np.concatenate(rows, 1, out=padded[:bin_count, :, :width])
-    padded[bin_count:] = padded[..., width:] = np.nan
+    shape = GROUP_LENGTH, sum([item.shape[1] for item in rows]), compute_padded_width(width)
+    padded = np.empty(shape, np.float32)  # of one group, so that it stays in the cache
+    padded[..., width:] = np.nan
     state, *others = (pad_columns(item, np.nan) for item in (state, *constants))
-    groups = []
+    joined: list[Floats] = []
     for start in range(0, bin_count, GROUP_LENGTH):
-        states, *outputs = function.run(padded[start : start + GROUP_LENGTH], state, *others)
-        state = states[min(bin_count - start, GROUP_LENGTH) - 1]
-        groups.append(outputs)
-    joined = map(np.concatenate, zip(*groups, strict=True)) if len(groups) > 1 else groups[0]
-    return [item[:bin_count, ..., :width] for item in joined], state[..., :width].copy()
+        count = min(bin_count - start, GROUP_LENGTH)
+        np.concatenate([x[start : start + count] for x in rows], 1, out=padded[:count, :, :width])
+        padded[count:] = np.nan
+        states, *outputs = function.run(padded, state, *others)
+        state = states[count - 1]
+        joined = joined or [np.empty((bin_count, *x.shape[1:]), x.dtype) for x in outputs]
+        for target, output in zip(joined, outputs, strict=True):
+            target[start : start + count] = output[:count]
+    return [item[..., :width] for item in joined], state[..., :width].copy()
