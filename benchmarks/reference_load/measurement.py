@@ -127,8 +127,14 @@ def generate_surge(
             list(executor.map(start_phase, phases))
             time.sleep(max(start + SURGE_S + RECOVERY_S - 0.5 - time.time(), 0))
             yield figures
-        latency = summarize_histogram(build_histogram(load_timeline(Path(directory)).requests))
-    figures |= {"surge_p99_ms": latency["p99_ms"], "surge_error_count": latency["error_count"]}
+        timeline = load_timeline(Path(directory))
+        latency, site_ids = summarize_histogram(build_histogram(timeline.requests)), timeline.sites
+        figures |= {
+            "surge_p99_ms": latency["p99_ms"],
+            "surge_error_count": latency["error_count"],
+            "surge_answer_count": latency["request_count"] - latency["error_count"],
+            "surge_neighbor_use_fraction": get_neighbor_use(timeline, set(site_ids), site_ids),
+        }
 
 
 def measure_region(

@@ -59,6 +59,8 @@ SECTIONS = {
         Row("p99 of the worst site", "worst_site_p99_ms", "{:.2f} ms"),
         Row("p99 during the surge", "surge_p99_ms", "{:.2f} ms"),
         Row("errors during the surge", "surge_error_count", "{:,}"),
+        Row("correct answers during the surge", "surge_answer_count", "{:,}"),
+        Row("neighbors used during the surge", "surge_neighbor_use_fraction", "{:.2%}", ">=", 0.9),
         Row("slowest status request", "max_status_s", "{:.3f} s", "<=", 1),
         Row("post to forecast, worst probe", "max_post_to_forecast_s", "{:.2f} s", "<=", 5),
     ],
