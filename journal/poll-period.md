@@ -1,0 +1,56 @@
+# Servers pause while workers starve
+
+## Problem
+Just above its capacity, a machine with many sites kept answering, but with forecasts that had lost their neighbors and their feed ([OV5](bugs/bug-ov5-overload-starves-workers.md)).
+A worker has 1/68 of a server's weight there, so it gets nothing once the servers want all CPUs. The [national load](where-the-time-goes.md#before-the-work-on-overload-a649edff) failed that way.
+
+The trials used the testers' region (`overload/measure/run_region.py`, `overload/load_and_check.py`): the national layout with 50 sites on 2 cores, and a hub of 2,000 detectors and 2,500 connections.
+They are single runs of 20 to 25 s on a 32-vCPU AMD EPYC VM whose other cores were busy, and whose host withheld up to 0.3 of the 2 cores. A request cost 100 to 160 µs there, and the capacity was 4,000 to 8,000 requests/s.
+
+## Options that were not built
+| Option | Why not |
+|---|---|
+| Other fixed weights, as in the testers' `all_weights` | No ratio suits both cases. In each minute's burst, 25 workers per core are runnable, and a busy server needs most of a core beside them. In an overload, 25 servers are, and a worker needs 4% beside them. The testers measured 31 to 82% of the neighbors. |
+| Weights that follow the traffic | Without root, a nice value only rises. A new thread would restore it, but the loop must stay on the main thread, where the signal handler that enforces a revocation runs. |
+| One scheduler group for all servers, and one for all workers | A process cannot join another session, and a worker is forked from its server. Groups by session also do not apply within a control group. |
+| Each server watches only its own worker | A hub's worker has a high weight and is on time, while its servers starve all the others. |
+| Answer the excess with 503 | A refusal needs the same wake-up, system calls and encryption as a forecast, and makes the client repeat it. A request that waits in its socket costs nothing. |
+
+## Options that were tried
+Pairs are "hub / other sites".
+
+| Design | Offered, requests/s | Answers/s | Neighbors, % | Updates, % | Failed posts |
+|---|---|---|---|---|---|
+| a649edff | 10,000 | 10,030 | 62 / 51 | 82 / 54 | 0 of 37 |
+| | 14,000 | 13,818 | 33 / 26 | 58 / 42 | 2 of 31 |
+| | 30,000 | 23,557 | 0 / 0 | 0 / 0 | 115 of 115 |
+| A CPU limit for each server, enforced by timers on the request queue | 10,000 | **3,181** | 100 / 100 | 100 / 100 | 0 of 29 |
+| | 40,000 | **7,501** | 100 / 100 | 99 / 98 | 0 of 39 |
+| One poll period, linear control, at most 50 ms | 10,000 | 9,782 | 99 / 98 | 97 / 96 | 0 of 38 |
+| | 40,000 | 15,180 | 94 / **87** | 101 / 92 | 0 of 36 |
+| The same, with a quick decrease and a target wait of 0.3 | 14,000 | 12,681 | 94 / **88** | 99 / 93 | 0 of 31 |
+| | 28,000 | 15,867 | 93 / **88** | 102 / 91 | 0 of 38 |
+| **A slow decrease while the overload lasts, and more samples at busy servers** | 14,000 | 12,512 | 97 / 95 | 99 / 92 | 0 of 32 |
+| | 28,000 | 16,619 | 96 / 95 | 101 / 94 | 0 of 43 |
+| The same, with each site in its own session and without capabilities (`experiments/separate_sites.py`) | 16,000 | 13,304 | 100 / 99 | 99 / 96 | 0 of 33 |
+| | 32,000 | 16,380 | 92 / 96 | 99 / 95 | 0 of 35 |
+
+**The CPU limits failed** (`experiments/server_cpu_limits.patch`). They divided a budget by max-min fairness, weighted by the root of each server's connections. The workers were safe, but a request at a small site cost up to 500 µs:
+it woke the server once to be queued and once to be answered, and each wake-up with cold caches costs about 100 µs. So the limited state was less efficient than the free one, and the controller never left it.
+
+**A blocking pause is cheaper than no pause.** Requests collect in the kernel and wake nothing. The small sites' servers then need 60 to 90 µs per request instead of 160. That is why 10,000 requests/s, which had lost half of the neighbors,
+were nearly all answered. The testers' `batch_requests` had gained nothing, since it paused for 4 ms at twice the capacity, where the run queue already delays a server for longer.
+
+The same pause also divides the time. A process gets at most 4 ms of CPU time per period, and a lightly loaded one takes what it needs. No weights are computed. A hub would wait too long under that rule,
+so a server does not pause while a request has been queued for 0.5 s. Its clients then keep their connections.
+
+## The control
+- **The signal** is the step threads' time in the run queue, from `schedstat`. A paused worker, or one that waits for the disk, does not raise it, so it cannot slow other sites (P8).
+- **It is a second late,** since a wait counts only once it has ended. An abrupt overload therefore costs 1 to 2.5 s of neighbors. A quick decrease made that recur every 4 s. So the period falls quickly only once the rate of requests is usual again.
+- **A burst of posts also delays the workers.** The first version told it from a flood by the servers' CPU time. That raised the p99 of 150 equal sites on 3 cores to 45 ms, against 10.6 ms with the rule by the rate of requests. A burst gets at most 4 ms, for up to 8 s.
+- **Other programs can starve the workers too.** Servers that use under a fifth of the CPUs do not pause, since that would only give those programs the time.
+
+## Limits
+- Sites share the period only if they have the same user, the same set of CPUs and the same `/dev/shm`. Sites in separate containers protect only their own workers.
+- A container's CPU quota is not read. With a quota of under a fifth of the CPUs that it may use, a site never pauses. That case was not run.
+- A flood at one site lengthens the latency at the busy sites that share its CPUs, by the period.
