@@ -363,7 +363,8 @@ def emit_transposition(builder: LoopBuilder, lanes: int) -> None:
 def emit_gather(builder: LoopBuilder, dtype: str, lanes: int) -> None:
     """Convert the rows of the first input that the second names. The last vector is shifted back.
 
-    The parameter is the divisor of unsigned integers, whose highest value becomes NaN.
+    The parameter is the divisor of unsigned integers, whose highest value becomes NaN. The gap
+    between the output's rows is filled with ones.
     """
     divisor, _, row_count, column_count = builder.load_words(builder.function.args[0], 1, 4)
     output, source, indexes = load_operands(builder, 3)
@@ -380,6 +381,16 @@ def emit_gather(builder: LoopBuilder, dtype: str, lanes: int) -> None:
     with builder.repeat(WORD(0), row_count) as row:
         current, later = locate_row(row), locate_row(builder.add(row, WORD(PREFETCH_ROW_COUNT)))
         results = builder.advance(output.pointer, row, output.row_stride)
+        row_size = builder.mul(column_count, WORD(4))
+        with (
+            builder.if_then(builder.icmp_signed("<", row_size, output.row_stride)),
+            builder.repeat(row_size, output.row_stride, 4 * lanes) as offset,
+        ):
+            last_offset = builder.sub(output.row_stride, WORD(4 * lanes))
+            gap = builder.advance(
+                results, builder.call_intrinsic("smin", offset, last_offset), WORD(1)
+            )
+            builder.store(fill_vector(divisors, 1), gap, align=1)
         builder.prefetch(builder.advance(later, builder.sub(column_count, WORD(1)), item_size))
         with builder.repeat(WORD(0), column_count, lanes) as first_column:
             column = builder.call_intrinsic("smin", first_column, last_column)

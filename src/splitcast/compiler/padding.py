@@ -25,13 +25,6 @@ def pad_columns(values: Floats, fill_value: float) -> Floats:
     return padded
 
 
-def allocate_padded(shape: tuple[int, ...]) -> Floats:
-    """Return an uninitialized float32 array of `shape`, which `get_padded` need not copy."""
-    padded = np.empty((*shape[:-1], compute_padded_width(shape[-1])), np.float32)
-    padded[..., shape[-1] :] = 1
-    return padded[..., : shape[-1]]
-
-
 def get_padded(values: Floats) -> Floats:
     """Like `pad_columns` with any fill value. It copies no array that is a padded one's start."""
     base, shape = values.base, (*values.shape[:-1], compute_padded_width(values.shape[-1]))

@@ -342,16 +342,19 @@ class History:
         """Return whether any reading of quantity was added."""
         return quantity in self._readings.means
 
-    def read_means(self, end_times: Integers, quantity: Quantity | None = None) -> Floats:
+    def read_means(
+        self, end_times: Integers, quantity: Quantity | None = None, is_padded: bool = False
+    ) -> Floats:
         """Return [*end_times.shape, D]: the mean usable reading in the bin before each end time.
 
         The result is a new float32 array, NaN without a usable reading. quantity defaults to the
         target. The readings of a closure, an event or a shift are usable only while it lasts.
+        `is_padded` is that of `Ring.read_floats`.
         """
         ring = self._readings.means.get(quantity or self.parameters.target)
         if ring is None:
             return np.full((*end_times.shape, len(self.detector_ids)), np.nan, np.float32)
-        return ring.read_floats(end_times // self.grid.interval_s - 1)
+        return ring.read_floats(end_times // self.grid.interval_s - 1, is_padded)
 
     def has_changed_before(self, end_time: int, version: int) -> bool:
         """Return False only if `read_means` up to `end_time` is the same as at `version`.

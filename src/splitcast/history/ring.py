@@ -72,12 +72,15 @@ class Ring:
                 stored = self._values.take(indices, axis=0)
         return _decode_values(stored, denominator) if denominator else stored
 
-    def read_floats(self, rows: Integers | range) -> Floats:
-        """Like `read_rows`, but as float32 even if the ring's dtype is float16."""
+    def read_floats(self, rows: Integers | range, is_padded: bool = False) -> Floats:
+        """Like `read_rows`, but as float32 even if the ring's dtype is float16.
+
+        With `is_padded`, the result is a view of an array with `compute_padded_width` columns.
+        """
         with self._lock:
             if isinstance(indices := self._find_indices(rows), slice):
                 indices = np.arange(indices.start, indices.stop)
-            return gather_rows(self._values, indices, self._denominator)
+            return gather_rows(self._values, indices, self._denominator, None, is_padded)
 
     def find_last_rows(self, rows: range, columns: Integers) -> Integers:
         """Return, for each of columns, the last of rows that has a value of 0 or more, or -1."""

@@ -121,12 +121,21 @@ class SiteHistory:
         keys = readings.detector_ids
         columns = np.array([self._columns.get(key, -1) for key in keys], np.int64)
         known = np.flatnonzero(columns >= 0)
-        known = known[self._inner_columns[columns[known]].argsort(kind="stable")]
-        for block, indexes in self._group_by_block(columns[known]):
-            sources = known[indexes]
-            values = {name: array.take(sources, axis=1) for name, array in readings.values.items()}
-            part_ids = tuple(map(keys.__getitem__, sources.tolist()))
-            yield block, ReadingBlock(readings.timestamps, part_ids, values)
+        block_indexes = self._block_indexes[columns[known]]
+        sources = known[np.lexsort((self._inner_columns[columns[known]], block_indexes))]
+        ordered_ids, stop = tuple(map(keys.__getitem__, sources.tolist())), 0
+        arrays = readings.values.items()
+        # One row, as of a live post, is ordered at once, since its slices are contiguous.
+        is_row = len(readings.timestamps) == 1
+        rows = {name: array.take(sources, axis=1) for name, array in arrays if is_row}
+        for block, count in zip(self.blocks, np.bincount(block_indexes).tolist(), strict=False):
+            if count:
+                span = slice(stop, stop := stop + count)
+                values = {
+                    name: rows[name][:, span] if is_row else array.take(sources[span], axis=1)
+                    for name, array in arrays
+                }
+                yield block, ReadingBlock(readings.timestamps, ordered_ids[span], values)
 
     def add_readings(self, readings: ReadingBlock) -> None:
         with self.group_writes():

@@ -5,8 +5,8 @@ costs more than its arithmetic, so a block prepares several batches at once.
 """
 
 from collections import deque
-from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field, replace
+from functools import lru_cache
 from itertools import islice
 
 import numpy as np
@@ -44,7 +44,7 @@ MAX_CACHED_DISTANCE = 3 * CYCLE_LENGTH  # between the numbers of cached batches
 
 @dataclass(slots=True)
 class BlockBatch:
-    trunk_result: MemberInputs | Future[MemberInputs]
+    member_inputs: MemberInputs
     targets: Floats  # [1, 1, 3, N]
     units: Floats  # [1, 1, 3, N] of a deviation; 0 without a label
     loss_scale: Floats  # [] which makes the loss about 1 for any unit and number of detectors
@@ -54,11 +54,6 @@ class BlockBatch:
     gradient_sources: Floats  # [1, 1, N]
     uses_neighbors: Booleans  # [1, B, 1]
     signals: tuple[Floats, Floats]  # for the correlations
-
-    @property
-    def member_inputs(self) -> MemberInputs:
-        result = self.trunk_result
-        return result.result() if isinstance(result, Future) else result
 
 
 @dataclass(slots=True, eq=False)
@@ -74,6 +69,27 @@ class Batch:
     unprepared: set[int]  # block indexes
     blocks: dict[int, BlockBatch] = field(default_factory=dict)  # a large site drops used ones
     encoder_inputs: dict[int, Floats] = field(default_factory=dict)  # while a chunk needs them
+
+
+@lru_cache(maxsize=4)  # all blocks prepare the same batches
+def _draw_faults(
+    seed: int, batch_numbers: tuple[int, ...], config: ModelConfig, bin_s: int
+) -> tuple[Integers, Booleans, Booleans]:
+    """Return `hidden_s` and `hides_dead` of the batches' rows, and `BlockBatch.uses_neighbors`.
+
+    Some rows simulate a late or stopped feed, which the neighbors see as they would live.
+    """
+    rows = [number * BATCH_SIZE + row for number in batch_numbers for row in range(BATCH_SIZE)]
+    digests = b"".join(xxhash.xxh3_64_digest(b"%d" % row, seed) for row in rows)
+    fault, length, link, dead = np.frombuffer(digests, "<u2").reshape(-1, 4).T / 2**16
+    shortest_s, longest_s = OUTAGE_RANGE_S
+    hidden_s = np.where(
+        fault < config.outage_fraction,
+        (shortest_s * (longest_s / shortest_s) ** length).astype(np.int64),
+        (fault > 1 - config.late_fraction) * (1 + (length > 0.5)) * bin_s,
+    )
+    hides_dead = (dead < config.dead_fraction) & (fault >= config.outage_fraction)
+    return hidden_s, hides_dead, (link >= config.local_fraction)[None, :, None]
 
 
 class BatchCache:
@@ -99,8 +115,6 @@ class BatchCache:
         self.tasks: deque[tuple[int, int]] = deque()  # a block's index, and its first batch's step
         # In the cycle. A site that sheds most updates uses only some, and prepares only those.
         self._recent_positions = deque(range(CYCLE_LENGTH), maxlen=2 * CYCLE_LENGTH)
-        # The trunk is a third of this work, in one call that needs no GIL and reads no state.
-        self._trunk_thread = None if schedule.has_long_windows else ThreadPoolExecutor(1, "trunk")
 
     def adopt_batches(self, other: "BatchCache") -> None:
         """Keep the batches of a previous model with the same groups, except for changed blocks."""
@@ -242,18 +256,11 @@ class BatchCache:
         block, config = self._network.blocks[block_index], self._config
         reader, quantity = block.get_reader(history), batches[0].quantity
         means, mean_counts = reader.get_levels(quantity).means, reader.get_mean_counts()
-        # Some rows simulate a late or stopped feed, which the neighbors see as they would live.
-        rows = [batch.number * BATCH_SIZE + row for batch in batches for row in range(BATCH_SIZE)]
-        digests = b"".join(xxhash.xxh3_64_digest(b"%d" % row, self._seed) for row in rows)
-        fault, length, link, dead = np.frombuffer(digests, "<u2").reshape(-1, 4).T / 2**16
-        shortest_s, longest_s = OUTAGE_RANGE_S
-        hidden_s = np.where(
-            fault < config.outage_fraction,
-            (shortest_s * (longest_s / shortest_s) ** length).astype(np.int64),
-            (fault > 1 - config.late_fraction) * (1 + (length > 0.5)) * reader.grid.bin_s,
+        numbers = tuple(batch.number for batch in batches)
+        hidden_s, hides_dead, uses_neighbors = _draw_faults(
+            self._seed, numbers, config, reader.grid.bin_s
         )
         origins = np.concatenate([batch.origins for batch in batches])
-        hides_dead = (dead < config.dead_fraction) & (fault >= config.outage_fraction)
         sent, inputs = reader.read_training_inputs(origins, quantity, hidden_s, hides_dead)
 
         encoder_inputs = pack_encoder_inputs(sent, mean_counts)
@@ -271,18 +278,14 @@ class BatchCache:
         sources = split_blocks(is_source[:, None], 1)
         receivers, own = get_detector_signals(sent, means)
         label_counts = inputs.has_label.reshape(len(batches), -1).sum(axis=1).tolist()
-        uses_neighbors = (link >= config.local_fraction)[None, :, None]
         loss_scale = np.array(1 / (RELATIVE_UNIT * float(means.sum()) * BATCH_SIZE * 3), np.float32)
         for index, batch in enumerate(batches):
             own_rows = slice(index * BATCH_SIZE, (index + 1) * BATCH_SIZE)
             columns = np.s_[..., own_rows.start * len(means) : own_rows.stop * len(means)]
             if self._block_chunks[block_index]:
                 batch.encoder_inputs[block_index] = encoder_inputs[own_rows]
-            run_trunk = block.bind_trunk(inputs, own_rows)
             batch.blocks[block_index] = BlockBatch(
-                trunk_result=self._trunk_thread.submit(run_trunk)
-                if self._trunk_thread
-                else run_trunk(),
+                member_inputs=block.run_trunk(inputs, own_rows),
                 targets=targets[columns].copy(),
                 units=units[columns].copy(),
                 loss_scale=loss_scale,

@@ -1,8 +1,7 @@
 """The pretrained part of the network on one block, with what it has derived from the readings."""
 
-from collections.abc import Callable
 from dataclasses import dataclass, field
-from functools import cached_property, partial
+from functools import cached_property
 from types import SimpleNamespace
 from typing import Any, cast
 
@@ -107,9 +106,8 @@ class BlockNetwork:
             reader = self._reader = SampleReader(history)
         return reader
 
-    def bind_trunk(self, inputs: Inputs, rows: slice = slice(None)) -> Callable[[], MemberInputs]:
-        """Return `run_trunk` as a call that any thread may make. `inputs` must not change."""
-        return partial(run_trunk, self._trunk_weights, inputs, self._trunk_attention, rows)
+    def run_trunk(self, inputs: Inputs, rows: slice = slice(None)) -> MemberInputs:
+        return run_trunk(self._trunk_weights, inputs, self._trunk_attention, rows)
 
     def read_live_inputs(self, history: History, origin: int) -> BlockInputs:
         reader, quantities = self.get_reader(history), {}
@@ -122,7 +120,7 @@ class BlockNetwork:
                 inputs.unit[0],
                 inputs.has_reading[0].any(axis=0) | inputs.day_priors[0].any(axis=0),
                 compute_interval_factors(inputs),
-                self.bind_trunk(inputs)(),
+                self.run_trunk(inputs),
             )
         if "speed" not in quantities:
             is_congested = np.zeros(len(history.detector_ids), np.bool_)

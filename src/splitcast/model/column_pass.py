@@ -25,14 +25,7 @@ from splitcast.model.features import build_inputs
 from splitcast.model.network import Attention, MemberInputs
 from splitcast.model.parameters import select_member
 from splitcast.model.split_network import SplitNetwork
-from splitcast.model.window import (
-    COVARIATE_COLUMNS,
-    COVARIATE_LAGS,
-    HOUR_COLUMNS,
-    Levels,
-    compute_end_times,
-    read_window,
-)
+from splitcast.model.window import COVARIATE_LAGS, Levels, get_window_times, read_window
 from splitcast.schema.arrays import Floats, Integers
 from splitcast.schema.quantities import HORIZONS_MIN, Quantity
 from splitcast.schema.time_grid import TimeGrid
@@ -92,7 +85,8 @@ class ColumnPass:
         history, correction = inputs.reader.history, self._corrections.get(inputs)
         if history.version != (correction or inputs.reader).version:
             return True
-        if (deferred := history.deferred) is None:
+        deferred = history.deferred
+        if deferred is None or (correction and deferred.change_counts is correction.change_counts):
             return False
         is_changed = deferred.change_counts != (correction.change_counts if correction else 0)
         return bool(np.count_nonzero(is_changed) > MAX_CHANGED_SHARE * len(is_changed))
@@ -114,6 +108,8 @@ class ColumnPass:
             if (deferred := history.deferred) is None:
                 continue
             correction = self._get_or_create_correction(inputs)
+            if deferred.change_counts is correction.change_counts:
+                continue
             columns = (deferred.change_counts != correction.change_counts).nonzero()[0]
             if len(columns) and correction.version == deferred.version:
                 if is_limited and column_count >= MAX_PASS_COLUMN_COUNT:
@@ -167,11 +163,8 @@ class ColumnPass:
 
 def _list_column_times(grid: TimeGrid, origin: int) -> ColumnTimes:
     """Return those that `read_window` reads if it is given the earlier days."""
-    [end_times], _ = compute_end_times(grid, np.array([origin]), _LAGS)
-    covariate_times = end_times[COVARIATE_COLUMNS[:, None], COVARIATE_LAGS]
-    return ColumnTimes(
-        grid, np.append(end_times[:, 0], covariate_times), end_times[HOUR_COLUMNS, 0]
-    )
+    times = get_window_times(grid, np.array([origin]), _LAGS)
+    return ColumnTimes(grid, np.append(times.today.bins, times.covariates), times.today.hours)
 
 
 def _get_columns(task: _Task, times: ColumnTimes, quantities: list[Quantity]) -> _Columns:

@@ -12,7 +12,7 @@ import math
 import numpy as np
 
 from splitcast.model.features import FEATURES, Inputs, compute_relative_changes
-from splitcast.model.network import LIVE_CHANNEL_COUNT, Pairs
+from splitcast.model.network import LIVE_CHANNEL_COUNT, PAIR_FEATURE_COUNT, Pairs
 from splitcast.schema.arrays import Floats
 
 KIND_COUNT = 3
@@ -99,13 +99,16 @@ def build_pairs(closeness: Floats, sums: Floats) -> Pairs:
 
 
 def _build_pair_features(closeness: Floats, correlations: Floats) -> Floats:
-    positive = np.maximum(correlations[:, ::2], 0)
-    relative = positive / (positive.max(axis=2, keepdims=True, initial=0) + 0.05)  # to the best
-    relative *= relative
-    parts = [
-        4 * closeness,
-        correlations * np.array([4, 12, 2], np.float32)[:, None, None],
-        3 * relative * relative,
-        np.full_like(closeness[:, :1], -2),
-    ]
-    return np.concatenate(parts, axis=1)
+    block_count, _, *pair_shape = correlations.shape
+    shape = block_count, PAIR_FEATURE_COUNT, *pair_shape
+    features: Floats = np.empty(shape, np.result_type(closeness, correlations))
+    roads, scaled, relative, constant = np.split(features, [-KIND_COUNT - 3, -3, -1], axis=1)
+    np.multiply(closeness, 4, out=roads)
+    np.multiply(correlations, np.array([4, 12, 2], np.float32)[:, None, None], out=scaled)
+    positive = np.maximum(correlations[:, ::2], np.zeros(pair_shape, np.float32))
+    positive /= positive.max(axis=2, keepdims=True, initial=0) + 0.05  # relative to the best
+    positive *= positive
+    np.multiply(positive, 3, out=relative)
+    relative *= positive
+    constant.fill(-2)
+    return features

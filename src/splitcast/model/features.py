@@ -182,9 +182,7 @@ def _compute_rows(
     )
     waves = np.concatenate([np.sin(angles), np.cos(angles)], 1)
     lags, weekdays = window.lags.astype(np.float32), window.weekdays.astype(np.float32)
-    covariates = {
-        str(x): pad_columns(y, 1) for x, y in enumerate(window.covariates) if y is not None
-    }
+    covariates = {str(x): get_padded(y) for x, y in enumerate(window.covariates) if y is not None}
     means, highs, today, labels = (
         pad_columns(item, 1) for item in (*levels, window.today, window.labels)
     )

@@ -133,8 +133,9 @@ class LiveInputCache:
             if self._refresh_block(history, index, origin, timeout_s) is None:
                 remaining.append(index)
         self._round.intersection_update(remaining)
-        served = self._list_inputs(history, self._served_origin)
-        blocks = self._list_inputs(history, origin)
+        served = blocks = self._list_inputs(history, origin)
+        if origin != self._served_origin:
+            served = self._list_inputs(history, self._served_origin)
         is_lacking = any(old and not new for old, new in zip(served, blocks, strict=True))
         is_corrected = not is_lacking and self._correct_forecasts(blocks, remaining, block_limit)
         if is_lacking or not (is_corrected or self._served_origin in (origin, None)):

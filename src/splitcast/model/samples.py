@@ -55,7 +55,7 @@ class SampleReader:
         return self._mean_counts
 
     def read_means(self, end_times: Integers, quantity: Quantity | None = None) -> Floats:
-        return self.history.read_means(end_times, quantity)
+        return self.history.read_means(end_times, quantity, is_padded=True)
 
     def read_hour_means(self, end_times: Integers, quantity: Quantity) -> Floats:
         """Only the target has hourly means. For another quantity, two bins of the hour stand in."""
@@ -65,7 +65,7 @@ class SampleReader:
         if quantity == self.history.parameters.target:
             return self.history.read_hour_means(end_times)
         ages_s = _HOUR_SAMPLE_AGES_S // interval_s * interval_s
-        first, second = self.read_means(np.add.outer(-ages_s, end_times), quantity)
+        first, second = self.history.read_means(np.add.outer(-ages_s, end_times), quantity)
         means: Floats = np.fmin(first, second)  # beside a NaN, the other bin counts twice
         means += np.fmax(first, second, out=first)
         means *= 0.5

@@ -5,11 +5,11 @@ the bins around each horizon. Everything in a window precedes its origin, except
 """
 
 from dataclasses import dataclass, replace
+from functools import lru_cache
 from typing import NamedTuple, Protocol
 
 import numpy as np
 
-from splitcast.compiler.padding import allocate_padded
 from splitcast.schema.arrays import Booleans, Floats, Integers
 from splitcast.schema.quantities import Quantity
 from splitcast.schema.time_grid import DAY_S, HOUR_S, TimeGrid
@@ -74,24 +74,58 @@ def get_column_offsets(grid: TimeGrid) -> Integers:
     return np.concatenate([-np.arange(NEAR_COUNT) * grid.bin_s, -HOUR_AGES_S, future_s])
 
 
-def compute_end_times(
-    grid: TimeGrid, origins: Integers, lags: Integers
-) -> tuple[Integers, Integers]:
-    """Return the columns' end times [B, column, 1 + K], and the origins' local ones [B, 1 + K].
+class _SplitTimes(NamedTuple):
+    bins: Integers  # [B, column, ...] 0 in HOUR_COLUMNS
+    hours: Integers  # those columns
 
-    The last axis has today, and then the earlier days.
-    """
-    times = origins[:, None] - DAY_S * np.append(0, lags)
+
+class WindowTimes(NamedTuple):
+    """The end times of a `Window`'s values, and its calendar. The arrays are shared."""
+
+    today: _SplitTimes  # with the labels as further columns
+    days: _SplitTimes
+    covariates: Integers
+    weekdays: Integers
+    day_fractions: Floats
+
+
+def get_window_times(
+    grid: TimeGrid, origins: Integers, lags: Integers, hidden_s: Integers | int = 0
+) -> WindowTimes:
+    """The arguments are those of `read_window`."""
+    arrays = origins, lags, origins - hidden_s
+    return _compute_window_times(grid, *(tuple(item.tolist()) for item in arrays))
+
+
+@lru_cache(maxsize=8)  # all blocks of a site read the same few
+def _compute_window_times(grid: TimeGrid, *arguments: tuple[int, ...]) -> WindowTimes:
+    origins, lags, visible_ends = map(np.array, arguments)
+    times = origins[:, None] - DAY_S * np.append(0, lags)  # [B, 1 + K]
     local_times = grid.convert_to_local(times.ravel()).reshape(times.shape)
     zone_offsets_s, column_offsets_s = local_times - times, get_column_offsets(grid)
-    end_times = times[:, None] + column_offsets_s[:, None]
+    end_times = times[:, None] + column_offsets_s[:, None]  # [B, column, 1 + K]
     last_times = origins + column_offsets_s[-1]
     if (zone_offsets_s != (grid.convert_to_local(last_times) - last_times)[:, None]).any():
         # Each column has the same local time on every day, also across a clock change.
         hours, indices = np.unique((end_times - 1) // HOUR_S * HOUR_S, return_inverse=True)
         zone_offsets_s = (grid.convert_to_local(hours) - hours)[indices].reshape(end_times.shape)
         end_times += zone_offsets_s[:, :, :1] - zone_offsets_s
-    return end_times, local_times
+    label_times = end_times[:, LABEL_COLUMNS, 0]
+    end_times[:, :, 0] *= end_times[:, :, 0] <= visible_ends[:, None]  # 0 is never stored
+    dates = local_times[:, :1] // DAY_S - np.append(0, lags)
+    return WindowTimes(
+        _split_times(np.hstack([end_times[:, :PAST_COUNT, 0], label_times])),
+        _split_times(end_times[:, :, 1:]),
+        end_times[:, COVARIATE_COLUMNS[:, None], COVARIATE_LAGS],
+        grid.get_weekdays(dates.ravel()).reshape(dates.shape),
+        (local_times[:, 0] % DAY_S / DAY_S).astype(np.float32),
+    )
+
+
+def _split_times(end_times: Integers) -> _SplitTimes:
+    times = _SplitTimes(end_times.copy(), end_times[:, HOUR_COLUMNS].copy())
+    times.bins[:, HOUR_COLUMNS] = 0
+    return times
 
 
 def read_window(
@@ -106,33 +140,28 @@ def read_window(
 
     `days` is `Window.days`, if the caller has it already.
     """
-    grid = source.grid
-    end_times, local_times = compute_end_times(grid, origins, lags)
-    label_times = end_times[:, LABEL_COLUMNS, 0]
-    end_times[:, :, 0] *= end_times[:, :, 0] <= (origins - hidden_s)[:, None]  # 0 is never stored
-    today = _read_columns(source, quantity, np.hstack([end_times[:, :PAST_COUNT, 0], label_times]))
+    times = get_window_times(source.grid, origins, lags, hidden_s)
+    today = _read_columns(source, quantity, times.today)
     if days is None:
-        days = _read_columns(source, quantity, end_times[:, :, 1:])
+        days = _read_columns(source, quantity, times.days)
     labels = today[:, PAST_COUNT:]
     np.copyto(
         labels, np.nan, where=find_copied_labels(labels, days[:, LABEL_COLUMNS, WEEK_LAG - 1])
     )
-    covariate_times = end_times[:, COVARIATE_COLUMNS[:, None], COVARIATE_LAGS]
-    dates = local_times[:, :1] // DAY_S - np.append(0, lags)
     return Window(
         quantity=quantity,
-        grid=grid,
+        grid=source.grid,
         today=today[:, :PAST_COUNT],
         labels=labels,
         days=days,
         covariates=[
-            source.read_means(covariate_times, name) if source.has_quantity(name) else None
+            source.read_means(times.covariates, name) if source.has_quantity(name) else None
             for name in QUANTITIES
             if name != quantity
         ],
         lags=lags,
-        weekdays=grid.get_weekdays(dates.ravel()).reshape(dates.shape),
-        day_fractions=(local_times[:, 0] % DAY_S / DAY_S).astype(np.float32),
+        weekdays=times.weekdays.copy(),
+        day_fractions=times.day_fractions.copy(),
     )
 
 
@@ -152,9 +181,7 @@ def find_copied_labels(labels: Floats, week_earlier: Floats) -> Booleans:
     return np.asarray(is_equal.all(axis=-2, keepdims=True))
 
 
-def _read_columns(source: ReadingSource, quantity: Quantity, end_times: Integers) -> Floats:
-    bin_times = np.concatenate([end_times[:, :NEAR_COUNT], end_times[:, PAST_COUNT:]], 1)
-    bins = source.read_means(bin_times, quantity)
-    hours = source.read_hour_means(end_times[:, HOUR_COLUMNS], quantity)
-    columns = allocate_padded((*end_times.shape, bins.shape[-1]))
-    return np.concatenate([bins[:, :NEAR_COUNT], hours, bins[:, NEAR_COUNT:]], 1, out=columns)
+def _read_columns(source: ReadingSource, quantity: Quantity, times: _SplitTimes) -> Floats:
+    columns = source.read_means(times.bins, quantity)
+    columns[:, HOUR_COLUMNS] = source.read_hour_means(times.hours, quantity)
+    return columns

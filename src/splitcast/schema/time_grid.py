@@ -55,8 +55,15 @@ class TimeGrid:
         # Offsets from the origin of each label's rows [rows_per_bin, 3].
         self.label_rows = last_rows - np.arange(self.rows_per_bin)[:, None]
         self.label_ends_s = (last_rows + 1) * self.interval_s  # [3] offsets for read_means
+        self._key = self.interval_s, self.window_days, parameters.time_zone, *parameters.holidays
         self._offsets_s = _ZoneOffsets(ZoneInfo(parameters.time_zone))
         self._holidays = {(date.fromisoformat(day) - _EPOCH).days for day in parameters.holidays}
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, TimeGrid) and self._key == other._key
+
+    def __hash__(self) -> int:
+        return hash(self._key)
 
     def convert_to_local(self, timestamps: Integers) -> Integers:
         """Return the local wall-clock time of Unix timestamps, in seconds since 1970."""

@@ -90,9 +90,12 @@ def list_detector_problems(
     flags: Mapping[str, list[str]], detector_count: int
 ) -> Iterator[Problem]:
     for flag, (code, condition) in FLAG_PROBLEMS.items():
+        detector_ids = flags.get(flag, [])
         # A silent detector can be undecided because of the neighbors, but shows no change itself.
-        excluded_ids = set(flags.get("stale", ()) if flag == "undecided" else ())
-        if detector_ids := [each for each in flags.get(flag, ()) if each not in excluded_ids]:
+        if detector_ids and flag == "undecided":
+            stale_ids = set(detector_ids).intersection(flags.get("stale", ()))
+            detector_ids = [each for each in detector_ids if each not in stale_ids]
+        if detector_ids:
             listed = join_names(detector_ids, MAX_LISTED_DETECTORS)
             remedy = "check those detectors and the feed; /v1/forecast lists all in detector_flags"
             is_routine = (
