@@ -171,12 +171,15 @@ class BatchCache:
         period = set_length // CYCLE_LENGTH * self._span
         lead = period + CYCLE_LENGTH if block_count > 1 else 0  # a cycle of slack for `run_tasks`
         first_due = step - step % set_length if last_step is None else last_step + lead + 1
-        self.tasks.extend(  # with those of skipped steps, and of the steps before the start
-            (index, due - due % set_length + set_length + due % set_length // period * self._span)
-            for due in range(max(first_due, step - set_length), step + lead + 1)
-            for index in range((due - self._seed) % period, block_count, period)
-        )
-        self.tasks = deque(task for task in self.tasks if self._get_deadline(*task) > step)
+        # With those of skipped steps, and of the steps before the start
+        for due in range(max(first_due, step - set_length), step + lead + 1):
+            offset = due % set_length
+            for index in range((due - self._seed) % period, block_count, period):
+                self.tasks.append(
+                    (index, due - offset + set_length + offset // period * self._span)
+                )
+        if self.tasks:
+            self.tasks = deque(task for task in self.tasks if self._get_deadline(*task) > step)
 
     def run_tasks(self, history: SiteHistory | History, origin: int, limit: int | None) -> None:
         """Prepare the oldest `tasks`. A site that lacks the time trains fewer blocks instead."""
@@ -198,7 +201,7 @@ class BatchCache:
         if batch and batch.live_origin == origin:
             return batch
         origins = get_batch_origins(parameters, step, origin)
-        if batch is None or (batch.origins != origins).any():
+        if batch is None or batch.origins.tobytes() != origins.tobytes():
             quantities = list_quantities(parameters.target, history.has_quantity("speed"))
             batch = Batch(
                 number,
