@@ -7,6 +7,8 @@ import pytest
 from splitcast.compiler import working_set
 from splitcast.compiler.working_set import LINE_SIZE, prefetch_section, record_sections
 
+pytestmark = pytest.mark.skipif(not working_set.IS_SUPPORTED, reason="it needs CPython 3.11")
+
 WEIGHTS = np.ones(3)  # a global without a truth value
 
 
@@ -86,3 +88,32 @@ def test_error_of_the_step_is_raised_and_ends_the_profiling():
     with pytest.raises(AssertionError):
         record_sections(Part().run_rarely)
     assert sys.getprofile() is None
+
+
+@pytest.mark.parametrize("method_name", ["add_frame", "add_objects", "compute_lines"])
+def test_failure_of_the_recording_does_not_reach_the_step(monkeypatch, prefetchers, method_name):
+    monkeypatch.setattr(working_set._Section, method_name, None)
+    sizes = []
+
+    def run_step():
+        prefetch_section("only")
+        sizes.append(Part().size)
+
+    record_sections(run_step)
+    assert sizes == [4]
+    assert not prefetchers
+
+
+def test_recording_does_not_revert_another_thread_s_write_of_a_shared_variable(monkeypatch):
+    count, write_count = 0, []
+    add_frame = working_set._Section.add_frame
+
+    def add_frame_and_write(section, frame):
+        nonlocal count
+        add_frame(section, frame)
+        count += 1  # as another thread could at this point
+        write_count.append(1)
+
+    monkeypatch.setattr(working_set._Section, "add_frame", add_frame_and_write)
+    record_sections(lambda: count)
+    assert count == len(write_count) > 0

@@ -9,6 +9,7 @@ journal/small-site-cost.md has the gains.
 import builtins
 import ctypes
 import gc
+import logging
 import struct
 import sys
 from collections import defaultdict
@@ -29,13 +30,17 @@ MAX_REFERENT_COUNT = 48
 MAX_LINE_COUNT = 8192  # per section. More would evict each other from a cache of 1 MB.
 MAX_CALL_COUNT = 4000  # of a profiled step; that of a site with 6 neighbors has about 700
 
-# In CPython's structs, the offsets of the pointers to the content of a dict, a list and an array.
+# Only this interpreter's layout has been tested. Any other one prefetches nothing.
+IS_SUPPORTED = sys.implementation.cache_tag == "cpython-311" and sys.maxsize > 2**32
+# In its structs, the offsets of the pointers to the content of a dict, a list and an array.
 _CONTENT_OFFSETS = {dict: 32, list: 24, np.ndarray: 32}
 # An instance of a class with this flag has the pointer to its attributes before its header.
 _MANAGED_DICT_FLAG, _ATTRIBUTES_OFFSET = 1 << 4, -32
 _TYPE_OFFSETS = 0, 128, 168, 384  # of the reference count, the slots, the flags and the version
 
-_prefetchers: dict[str, Callable[[], None]] = {}  # by section
+_prefetchers: dict[str, Callable[[], object]] = {}  # by section
+
+logger = logging.getLogger(__name__)
 
 
 def prefetch_section(name: str) -> None:
@@ -58,7 +63,10 @@ class _Section:
 
     def add_frame(self, frame: FrameType) -> None:
         """Add its variables, and the objects to which those refer."""
-        self._codes[id(frame.f_code)] = frame.f_code, frame.f_globals
+        code = frame.f_code
+        self._codes[id(code)] = code, frame.f_globals
+        if code.co_cellvars or code.co_freevars:
+            return  # a profiler writes `f_locals` back, which could revert another thread's write
         items, expanded_ids = [], self._expanded_ids
         for item in frame.f_locals.values():
             if (address := id(item)) in expanded_ids:
@@ -113,44 +121,63 @@ class _Section:
             self._sizes[address] = size
 
 
+class _Profiler:
+    """Assigns each frame to the section in which it returns, and to those that it spans."""
+
+    def __init__(self) -> None:
+        self.sections = defaultdict[str, _Section](_Section)
+        self.name = ""  # of the current section. It is empty again if the recording is abandoned.
+        self._call_count = 0
+
+    def observe_event(self, frame: FrameType, event: str, argument: object) -> None:
+        """An exception would be raised at an arbitrary point of the step."""
+        try:
+            if event == "c_call":
+                self.sections[self.name].add_objects([argument])
+            elif event == "return":
+                self.sections[self.name].add_frame(frame)
+                self._call_count += 1
+            elif event == "call" and frame.f_code is prefetch_section.__code__:
+                caller = frame.f_back
+                while caller and caller.f_code is not record_sections.__code__:
+                    self.sections[self.name].add_frame(caller)
+                    caller = caller.f_back
+                self.name = frame.f_locals["name"]
+        except Exception:
+            self._call_count = MAX_CALL_COUNT + 1
+        if self._call_count > MAX_CALL_COUNT:
+            self.name = ""
+            sys.setprofile(None)
+
+
 def record_sections(run_step: Callable[[], object]) -> None:
     """Call `run_step` with a profiler, and replace what `prefetch_section` prefetches.
 
     `run_step` is one pass of a loop, so what precedes its first section belongs to its last one.
+    A failure of the recording only leaves nothing to prefetch.
     """
-    sections, name, call_count = defaultdict[str, _Section](_Section), "", 0
-
-    def observe_event(frame: FrameType, event: str, argument: object) -> None:
-        nonlocal name, call_count
-        if event == "c_call":
-            sections[name].add_objects([argument])
-        elif event == "return":
-            sections[name].add_frame(frame)
-            if (call_count := call_count + 1) > MAX_CALL_COUNT:
-                sys.setprofile(None)
-        elif event == "call" and frame.f_code is prefetch_section.__code__:
-            caller = frame.f_back
-            while caller and caller.f_code is not record_sections.__code__:
-                sections[name].add_frame(caller)
-                caller = caller.f_back
-            name = frame.f_locals["name"]
-
     _prefetchers.clear()
-    other_profiler = sys.getprofile()
-    sys.setprofile(other_profiler or observe_event)
+    if not IS_SUPPORTED or sys.getprofile():
+        run_step()
+        return
+    sys.setprofile((profiler := _Profiler()).observe_event)
     try:
         run_step()
     finally:
-        sys.setprofile(other_profiler)
-    if name and call_count <= MAX_CALL_COUNT:
-        lines = {key: section.compute_lines() for key, section in sections.items()}
-        lines[name] = np.union1d(lines[name], lines.pop(""))
-        for key, addresses in lines.items():
+        sys.setprofile(None)
+    if not profiler.name:
+        return
+    try:
+        lines = {name: section.compute_lines() for name, section in profiler.sections.items()}
+        lines[profiler.name] = np.union1d(lines[profiler.name], lines.pop(""))
+        for name, addresses in lines.items():
             if len(addresses) <= MAX_LINE_COUNT:
-                _prefetchers[key] = _create_prefetcher(addresses)
+                _prefetchers[name] = _create_prefetcher(addresses)
+    except Exception:
+        logger.warning("the step's objects are not prefetched", exc_info=True)
 
 
-def _create_prefetcher(addresses: Integers) -> Callable[[], None]:
+def _create_prefetcher(addresses: Integers) -> Callable[[], object]:
     target = list_supported_targets()[0]
     loop_index = target.list_loops().index(Loop("prefetch", (), 1))
     fields = loop_index, 0, 1, 1, len(addresses)
