@@ -112,10 +112,17 @@ def test_slots_that_came_due_while_waiting_for_a_cpu_are_skipped(driver):
 def test_array_that_equals_its_packed_one_is_compared_once_and_until_either_changes():
     """After `load_state`, each step would compare the whole state of a large site."""
     first, copy, other = (np.frombuffer(bytes([x] * 8), np.float32) for x in (1, 1, 2))
-    packed, copies = pack_arrays({"a": first}), {}
-    assert pack_arrays({"a": copy}, packed, copies)["a"] is packed["a"]
-    assert copies["a"][1] is copy.base
-    assert pack_arrays({"a": copy}, packed, copies)["a"] is packed["a"]
-    assert pack_arrays({"a": copy}, pack_arrays({"a": other}), copies) == packed
-    assert pack_arrays({"a": other}, packed, copies) == pack_arrays({"a": other})
-    assert not copies
+    packed, sources = pack_arrays({"a": first}), {}
+    assert pack_arrays({"a": copy}, packed, sources)["a"] is packed["a"]
+    assert sources["a"][1] is copy
+    assert pack_arrays({"a": copy}, packed, sources)["a"] is packed["a"]
+    assert pack_arrays({"a": copy}, pack_arrays({"a": other}), sources) == packed
+    assert pack_arrays({"a": other}, packed, sources) == pack_arrays({"a": other})
+    assert not pack_arrays({}, packed, sources) and not sources
+
+
+def test_writable_array_is_packed_again_although_it_is_the_same_object():
+    array, sources = np.zeros(2, np.float32), {}
+    packed = pack_arrays({"a": array}, None, sources)
+    array += 1
+    assert pack_arrays({"a": array}, packed, sources) == pack_arrays({"a": array}) != packed

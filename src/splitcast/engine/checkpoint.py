@@ -2,7 +2,7 @@
 
 from enum import StrEnum
 from functools import cache
-from typing import Any, cast
+from typing import Any
 
 import numpy as np
 from msgspec import Struct
@@ -78,27 +78,29 @@ class SavedState(Struct, frozen=True):
 def pack_arrays(
     arrays: dict[str, NDArray[Any]],
     previous: dict[str, PackedArray] | None = None,
-    copies: dict[str, tuple[PackedArray, bytes]] | None = None,
+    sources: dict[str, tuple[PackedArray, object]] | None = None,
 ) -> dict[str, PackedArray]:
-    """An unchanged array keeps its object of `previous`. A view of whole bytes is not read.
+    """An unchanged array keeps its object of `previous`. A view of whole bytes is not copied.
 
-    `copies` remembers the bytes that equal such an object, as a model's do after `load_state`.
+    `sources` remembers each such view with its result, so that the next call need not look at it.
     """
-    packed, previous, copies = {}, previous or {}, {} if copies is None else copies
+    packed, previous, sources = {}, previous or {}, {} if sources is None else sources
     for name, array in arrays.items():
-        earlier, base = previous.get(name), cast(object, array.base)
-        if earlier and earlier.shape == array.shape:
-            copy = None if earlier.data is base else copies.get(name)
-            if earlier.data is base or (copy and copy[0] is earlier and copy[1] is base):
-                packed[name] = earlier
-                continue
-        if not (isinstance(base, bytes) and len(base) == array.nbytes and array.flags.c_contiguous):
-            base = array.tobytes()
-        item = PackedArray(_format_dtype(array.dtype), array.shape, base)
-        packed[name] = earlier if earlier and earlier == item else item
-        copies.pop(name, None)
-        if packed[name] is not item:
-            copies[name] = packed[name], base
+        earlier, source = previous.get(name), sources.get(name)
+        if source and source[1] is array and source[0] is earlier:
+            packed[name] = source[0]
+            continue
+        base: object = array.base
+        if isinstance(base, bytes) and len(base) == array.nbytes and array.flags.c_contiguous:
+            data, view = base, array
+        else:
+            data, view = array.tobytes(), None
+        item = PackedArray(_format_dtype(array.dtype), array.shape, data)
+        packed[name] = item = earlier if earlier and earlier == item else item
+        sources[name] = item, view
+    if len(sources) > len(packed):
+        for name in sources.keys() - packed.keys():
+            del sources[name]
     return packed
 
 

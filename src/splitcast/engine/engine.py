@@ -174,7 +174,7 @@ class Engine:
         self._live_encoding: LiveEncoding | None = None
         self._lacks_first_blocks = False  # the first step waits for `_forecast_first_blocks`
         self._has_new_model = False  # whose first step is the next one
-        self._state_copies: dict[str, tuple[PackedArray, bytes]] = {}  # for `pack_arrays`
+        self._state_sources: dict[str, tuple[PackedArray, object]] = {}  # for `pack_arrays`
         self._withheld_origin: int | None = None  # the last one that this process has withheld
         self._packed_pools: object = None  # the `get_pool_state` of the newest checkpoint
 
@@ -205,7 +205,7 @@ class Engine:
     def _use_new_model(self, now: Instant) -> None:
         manifest, history, options = self.manifest, self.history, self.options
         self._trainer.set_model(self.parameters, self.model, history)
-        self._live_encoding, self._state_copies = None, {}
+        self._live_encoding, self._state_sources = None, {}
         publisher = ForecastPublisher(
             manifest, self.site_id, history, self.clock, options.strict_fallback
         )
@@ -521,7 +521,7 @@ class Engine:
             peer_records[neighbor_id] = neighbor.record
         state, pools = previous.model_state, self.model.get_pool_state()
         if is_update or pools is not self._packed_pools:
-            state = pack_arrays(self.model.get_state(), state, self._state_copies)
+            state = pack_arrays(self.model.get_state(), state, self._state_sources)
             self._packed_pools = pools
         checkpoint = Checkpoint(
             step=step,

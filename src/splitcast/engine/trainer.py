@@ -186,8 +186,10 @@ class SplitTrainer:
                 masks_by_origin[item.origin] = is_equal.tobytes()
             payloads.append(item.payload if item else _NO_PAYLOAD)
             masks.append(masks_by_origin[item.origin] if item else _NO_ROWS)
-        rows = np.ndarray((len(received), BATCH_SIZE, ROW_SIZE), np.int8, b"".join(payloads))
-        return rows, np.ndarray((len(received), BATCH_SIZE), np.bool_, b"".join(masks))
+        # For `bytes`, NumPy would first raise and discard a BufferError.
+        shape, join = (len(received), BATCH_SIZE), bytearray().join
+        rows = np.ndarray((*shape, ROW_SIZE), np.int8, join(payloads))
+        return rows, np.ndarray(shape, np.bool_, join(masks))
 
     def _encode_batch(self, batch_step: int, origin: int) -> StashEntry:
         batch = self._model.encode_batch(self._history, batch_step, origin)

@@ -42,6 +42,7 @@ class Optimizer:
             allocate_aligned(len(initial), np.float32) for _ in range(4)
         )
         self._step_sizes = np.zeros(len(spans), np.float32)
+        self._weight_memory = self.weights.data
         bounds = tuple(span.indices(len(initial))[:2] for span in spans)
         self._update_vectors = compile_function(_update_vectors, bounds).run
         self.resume(initial, initial, 0)
@@ -86,7 +87,7 @@ class Optimizer:
             self.weights[window],
         )
         self.saved_weights = freeze_update(
-            self.saved_weights, self.weights, start, STRIDE, scale, levels
+            self.saved_weights, self._weight_memory, start, STRIDE, scale, levels
         )
         return (self.update_count + self._phase) % config.average_interval == 0
 

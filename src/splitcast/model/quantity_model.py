@@ -242,7 +242,8 @@ class QuantityModel:
                 continue
             received = Received(embeddings[neighbors], mask[neighbors], gradients[neighbors])
             error_sum += self.blocks[index].backpropagate_labels(samples, received, turn)
-            gradients[neighbors] = received.gradient  # a copy, unless `neighbors` is a slice
+            if not isinstance(neighbors, slice):  # which would have given a view
+                gradients[neighbors] = received.gradient
             label_count += samples.label_count
             block_ids.append(self.blocks[index].block.block_id)
             self._active_blocks.add(index)

@@ -81,7 +81,7 @@ def join_payloads(payloads: list[bytes | None], row_count: int) -> NDArray[np.in
 def join_gradients(payloads: list[bytes | None]) -> NDArray[np.int8]:
     """Return [len(payloads), BATCH_SIZE, GRADIENT_ROW_SIZE], with zeros for missing rows."""
     missing = bytes(BATCH_SIZE * GRADIENT_ROW_SIZE)
-    data = b"".join([payload or missing for payload in payloads])
+    data = bytearray().join([payload or missing for payload in payloads])
     return np.ndarray((len(payloads), BATCH_SIZE, GRADIENT_ROW_SIZE), np.int8, data)
 
 
@@ -104,6 +104,8 @@ def has_valid_scales(payload: bytes, kind: MessageKind = MessageKind.LIVE_EMBEDD
 
 def has_slots(payload: bytes, row_count: int = LIVE_ROW_COUNT) -> bool:
     """Return whether any slot of the first `row_count` rows of an embedding is not zero."""
+    if payload and row_count and not payload.startswith(_EMPTY_SLOTS):
+        return True  # the usual case, without the cost of a generator
     starts = range(0, min(row_count * ROW_SIZE, len(payload)), ROW_SIZE)
     return not all(payload.startswith(_EMPTY_SLOTS, start) for start in starts)
 

@@ -42,7 +42,12 @@ def move_values(values: Floats, change: Floats) -> tuple[Floats, NDArray[np.int8
 
 
 def freeze_update(
-    frozen: Floats, values: Floats, start: int, stride: int, scale: Floats, levels: NDArray[np.int8]
+    frozen: Floats,
+    values: memoryview,
+    start: int,
+    stride: int,
+    scale: Floats,
+    levels: NDArray[np.int8],
 ) -> Floats:
     """Return a copy of `values`, whose `[start::stride]` differs from `frozen` by `move_values`.
 
@@ -50,17 +55,15 @@ def freeze_update(
     """
     previous: object = frozen.base
     assert isinstance(previous, bytes), "the array is not frozen"
-    data = _attach_update(
-        values.data, previous, _HEADER.pack(start, stride, scale) + levels.tobytes()
-    )
-    return np.ndarray(frozen.shape, np.float32, data)
+    update = _HEADER.pack(start, stride, scale) + levels.tobytes()
+    return np.ndarray(frozen.shape, np.float32, _attach_update(values, previous, update))
 
 
 def add_change(frozen: Floats, change: Floats, start: int = 0, stride: int = 1) -> Floats:
     """Return the flat `frozen` with the rounded `change` added to `[start::stride]`."""
     values = frozen.copy()
     scale, levels = move_values(values[start::stride], change.astype(np.float32, copy=False))
-    return freeze_update(frozen, values, start, stride, scale, levels)
+    return freeze_update(frozen, values.data, start, stride, scale, levels)
 
 
 def apply_update(previous: bytes, update: bytes) -> UpdatedBytes:

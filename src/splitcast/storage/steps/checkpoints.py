@@ -350,7 +350,7 @@ def _delete_old_audit_records(transaction: lmdb.Transaction, step_count: int) ->
 
 
 def _encode_value(record: msgspec.Struct) -> bytes:
-    return add_checksum(b"%c%b" % (CHECKPOINT_FORMAT_VERSION, _encode_record(record)))
+    return add_checksum(CHECKPOINT_FORMAT_VERSION.to_bytes() + _encode_record(record))
 
 
 def _get_audit_key(step_count: int) -> bytes:
