@@ -110,3 +110,47 @@ def test_outputs_stay_valid_while_threads_run_one_function_and_their_workspaces_
         outputs = list(pool.map(compiled.run, inputs))
     for values, [output] in zip(inputs, outputs, strict=True):
         assert np.array_equal(output, values * 6 + 3)
+
+
+def _create_read_only(values):
+    values.flags.writeable = False
+    return values
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        np.arange(6, dtype=np.float32).reshape(3, 2),
+        np.arange(8, dtype=np.float32).reshape(2, 4),
+        np.arange(6, dtype=np.float32).reshape(2, 3, 1),
+        np.arange(2, dtype=np.float32),
+        np.arange(6, dtype=np.int8).reshape(2, 3),
+        np.arange(12, dtype=np.float32).reshape(2, 6)[:, ::2],
+        np.arange(6, dtype=np.float32).reshape(3, 2).T,
+        np.float32(7),
+    ],
+)
+def test_other_input_after_repeated_runs_gets_its_own_program(values):
+    def convert_last(*inputs):
+        return [inputs[-1].astype(np.float32) * 2]
+
+    compiled, usual = CompiledFunction(convert_last), np.ones((2, 3), np.float32)
+    for inputs in (usual, values), (usual, usual, values), (values,):
+        for _ in range(3):
+            assert np.array_equal(compiled.run(usual, usual)[0], 2 * usual)
+        assert np.array_equal(compiled.run(*inputs)[0], 2 * values)
+
+
+def test_repeated_run_checks_names_and_written_inputs_without_python(monkeypatch):
+    def subtract(first, second):
+        return [np.subtract(first, second, out=first)]
+
+    compiled, ones = CompiledFunction(subtract), np.ones(2, np.float32)
+    for _ in range(2):
+        compiled.run(first=3 * ones, second=ones)
+    with monkeypatch.context() as patch:
+        patch.setattr(compiled, "_select_program", None)
+        assert compiled.run(first=5 * ones, second=_create_read_only(ones))[0].tolist() == [4, 4]
+    with pytest.raises(ValueError, match="read-only"):
+        compiled.run(first=ones, second=3 * ones)
+    assert compiled.run(second=3 * ones, first=ones.copy())[0].tolist() == [-2, -2]

@@ -6,5 +6,5 @@ foreign call. The table refers to the `loops`, which are the same for every netw
 `codegen` generates their machine code once per machine, and `machine_code` caches and loads it.
 `program_cache` keeps the tables of the `shared_functions` for a site's next start.
 `gather` and `row_loops` call single loops without a trace. `working_set` prefetches a step's
-Python objects with another one.
+Python objects with another one, and `input_check` tests the inputs of a repeated run.
 """

@@ -19,7 +19,7 @@ from llvmlite import binding, ir
 
 Value = Any  # of llvmlite, which has no type annotations
 
-WORD, FLOAT, POINTER = ir.IntType(64), ir.FloatType(), ir.PointerType()
+WORD, FLOAT, POINTER, VOID = ir.IntType(64), ir.FloatType(), ir.PointerType(), ir.VoidType()
 # An instruction has a loop index, a parameter and three sizes. Each operand follows with an
 # argument index, an offset and three strides. The first operand is the output.
 FIELD_COUNT, OPERAND_COUNT = 5, 4
@@ -48,8 +48,10 @@ class Operand(NamedTuple):
 class LoopBuilder(ir.IRBuilder):  # type: ignore[misc]
     """Emits one function. Every value of an array is a vector, if only of one lane."""
 
-    def __init__(self, module: Value, name: str, parameter_types: Sequence[Value]) -> None:
-        function = ir.Function(module, ir.FunctionType(ir.VoidType(), parameter_types), name)
+    def __init__(
+        self, module: Value, name: str, parameter_types: Sequence[Value], result_type: Value = VOID
+    ) -> None:
+        function = ir.Function(module, ir.FunctionType(result_type, parameter_types), name)
         function.attributes.add("nounwind")
         super().__init__(function.append_basic_block())
 
@@ -415,10 +417,48 @@ def emit_prefetch(builder: LoopBuilder) -> None:
         builder.prefetch(builder.load(address, typ=POINTER))
 
 
+def emit_check(main: LoopBuilder, instruction: Value, arrays: Value, data_offset: int) -> None:
+    """Return 1 from `main` unless the first `arrays` have their signatures.
+
+    The parameter is the offset of those from the instruction, and the rows count them. The columns
+    count the bytes of one. Its words are the addresses of the class and of the dtype, the
+    required flags, the number of axes, and the shape.
+    """
+    offset, _, count, length = main.load_words(instruction, 1, 4)
+
+    def require_equal(first: Value, second: Value) -> None:
+        with main.if_then(main.icmp_signed("!=", first, second), likely=False):
+            main.ret(WORD(1))
+
+    def load_field(array: Value, index: int, kind: Value = WORD) -> Value:
+        """`index` counts the words of NumPy's struct from its data pointer."""
+        return main.load(main.advance(array, WORD(data_offset + 8 * index), WORD(1)), typ=kind)
+
+    with main.repeat(WORD(0), count) as index:
+        signature = main.advance(main.advance(instruction, offset, WORD(1)), index, length)
+        array = main.load(main.advance(arrays, index, WORD(8)), typ=POINTER)
+        kind, dtype, flags, axis_count = main.load_words(signature, 0, 4)
+        require_equal(load_field(array, -1), kind)
+        require_equal(load_field(array, 5), dtype)
+        require_equal(
+            main.and_(main.zext(load_field(array, 6, ir.IntType(32)), WORD), flags), flags
+        )
+        require_equal(main.zext(load_field(array, 1, ir.IntType(32)), WORD), axis_count)
+        with (
+            main.if_then(main.icmp_signed(">", axis_count, WORD(0))),
+            main.repeat(WORD(0), axis_count) as axis,
+        ):
+            shapes = load_field(array, 2, POINTER), main.advance(signature, WORD(4), WORD(8))
+            require_equal(*(main.load(main.advance(x, axis, WORD(8)), typ=WORD) for x in shapes))
+
+
 def build_module(loops: list[Any], data_offset: int) -> Value:
-    """Return `run_instructions(table, table size, NumPy arrays)`, followed by the `loops`."""
+    """Return `run_instructions(table, table size, NumPy arrays)`, followed by the `loops`.
+
+    Its result is 0, or 1 if a "check" has ended the run.
+    """
     module = ir.Module()
-    main = LoopBuilder(module, "run_instructions", [POINTER, WORD, POINTER])
+    main = LoopBuilder(module, "run_instructions", [POINTER, WORD, POINTER], WORD)
     table, table_size, arrays = main.function.args
     with (
         main.if_then(main.icmp_signed(">", table_size, WORD(0))),
@@ -436,6 +476,12 @@ def build_module(loops: list[Any], data_offset: int) -> Value:
             end = main.append_basic_block()
             switch = main.switch(loop_index, end)
             for index, (operation, variant, lanes) in enumerate(loops):
+                switch.add_case(index, block := main.append_basic_block())
+                main.position_at_end(block)
+                if operation == "check":
+                    emit_check(main, instruction, arrays, data_offset)
+                    main.branch(end)
+                    continue
                 builder = LoopBuilder(module, f"loop{index}", [POINTER] * (1 + OPERAND_COUNT))
                 builder.function.linkage = "internal"
                 if operation == "matmul":
@@ -449,12 +495,10 @@ def build_module(loops: list[Any], data_offset: int) -> Value:
                 else:
                     emit_elementwise(builder, operation, variant, lanes)
                 builder.ret_void()
-                switch.add_case(index, block := main.append_basic_block())
-                main.position_at_end(block)
                 main.call(builder.function, [instruction, *pointers])
                 main.branch(end)
             main.position_at_end(end)
-    main.ret_void()
+    main.ret(WORD(0))
     return module
 
 

@@ -7,6 +7,7 @@ journal/generated-loops.md has the gains.
 import ctypes
 import threading
 from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
 from functools import cache, partial
 from itertools import starmap
 from operator import attrgetter
@@ -17,6 +18,7 @@ from numpy.lib.array_utils import byte_bounds
 from numpy.typing import DTypeLike
 
 from splitcast.compiler import plan
+from splitcast.compiler.input_check import InputCheck
 from splitcast.compiler.instructions import InstructionEncoder
 from splitcast.compiler.loops import Target, list_supported_targets
 from splitcast.compiler.machine_code import load_entry_point
@@ -49,10 +51,14 @@ class Program(NamedTuple):
     output_signatures: list[tuple[tuple[int, ...], DTypeLike]]
 
 
-class _LoadedProgram(NamedTuple):
-    run_table: Callable[[int], None]  # takes the address of the arguments in a tuple
+@dataclass(slots=True, eq=False)
+class _LoadedProgram:
+    run_table: Callable[[int], object]  # takes the address of the arguments in a tuple
     constants: Array
     program: Program
+    # Both are set once two runs in a row have had this program.
+    input_names: tuple[int | str, ...] = ()  # the number of inputs, and the names of the last ones
+    input_check: InputCheck | None = None
 
 
 class CompiledFunction:
@@ -68,21 +74,26 @@ class CompiledFunction:
     ) -> None:
         self._function, self._target = function, target or list_supported_targets()[0]
         self._programs: dict[object, _LoadedProgram] = {}  # by the inputs' shapes, types and names
+        self._last: _LoadedProgram | None = None  # of the last run
+        self._repeated: _LoadedProgram | None = None  # the same, if the run before had it too
 
     def run(self, *inputs: Array, **named_inputs: Array) -> list[Array]:
-        inputs += (*named_inputs.values(),)
-        loaded = self._programs.get(key := (*map(_get_signature, inputs), *named_inputs))
-        if loaded is None:
-            loaded = self.add_program(key, self._build_program(inputs, list(named_inputs)))
-        run_table, constants, (_, _, workspace_size, written_indexes, output_signatures) = loaded
-        for index in written_indexes:
-            if not inputs[index].flags.carray:
-                raise ValueError(f"input {index} is written, but read-only or not contiguous")
+        if named_inputs:
+            inputs += (*named_inputs.values(),)
+        if not (
+            (loaded := self._repeated)
+            and (check := loaded.input_check)
+            and loaded.input_names == (len(inputs), *named_inputs)
+            and not check.find_mismatch(id(inputs) + ITEMS_OFFSET)
+        ):
+            loaded = self._select_program(inputs, list(named_inputs))
+            inputs = (*map(np.ascontiguousarray, inputs),)
+        _, _, workspace_size, _, output_signatures = loaded.program
         if len(memory := _workspace.memory) < workspace_size:
             memory = _workspace.memory = allocate_aligned(workspace_size, np.uint8)
         outputs = [*starmap(np.empty, output_signatures)]
-        arguments = (constants, memory, *map(np.ascontiguousarray, inputs), *outputs)
-        run_table(id(arguments) + ITEMS_OFFSET)
+        arguments = (loaded.constants, memory, *inputs, *outputs)
+        loaded.run_table(id(arguments) + ITEMS_OFFSET)
         return outputs
 
     def get_programs(self) -> dict[object, Program]:
@@ -98,6 +109,21 @@ class CompiledFunction:
         )
         run_table = partial(load_entry_point(self._target), get_address(table), table.nbytes)
         loaded = self._programs[key] = _LoadedProgram(run_table, constants, program)
+        return loaded
+
+    def _select_program(self, inputs: Sequence[Array], names: list[str]) -> _LoadedProgram:
+        """`names` are those of the last `inputs`."""
+        loaded = self._programs.get(key := (*map(_get_signature, inputs), *names))
+        if loaded is None:
+            loaded = self.add_program(key, self._build_program(inputs, names))
+        written_indexes = loaded.program.written_indexes
+        for index in written_indexes:
+            if not inputs[index].flags.carray:
+                raise ValueError(f"input {index} is written, but read-only or not contiguous")
+        self._repeated, self._last = loaded if loaded is self._last else None, loaded
+        if self._repeated and inputs and not loaded.input_check:
+            loaded.input_names = len(inputs), *names
+            loaded.input_check = InputCheck(inputs, written_indexes, self._target)
         return loaded
 
     def _build_program(self, examples: Sequence[Array], names: list[str]) -> Program:

@@ -55,7 +55,8 @@ class Target(NamedTuple):
             for dtype in ("f4", "f2", "u2")
             for lane_count in self.list_lane_counts()
         ]
-        return elementwise + transpositions + products + gathers + [Loop("prefetch", (), 1)]
+        others = [Loop("prefetch", (), 1), Loop("check", (), 1)]
+        return elementwise + transpositions + products + gathers + others
 
     def list_lane_counts(self) -> list[int]:
         """A loop on tiles has a variant for each, since a vector must fit into its matrix."""

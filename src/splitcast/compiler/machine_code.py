@@ -26,11 +26,11 @@ from splitcast.release import read_package_file
 
 LOCK_TIMEOUT_S, POLL_PERIOD_S = 10.0, 0.05  # the site that holds the lock may be paused
 # The arguments are the address and size of a table, and the address of a tuple's first item. A call
-# releases the GIL.
-_PROTOTYPE = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_int64, ctypes.c_void_p)
+# releases the GIL. Its result is nonzero if a check of the arguments has failed.
+_PROTOTYPE = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_int64, ctypes.c_void_p)
 _DATA_OFFSET = object.__basicsize__  # of an ndarray's data pointer, which NumPy's ABI fixes
 
-_EntryPoint = Callable[[int | bytes, int, int], None]
+_EntryPoint = Callable[[int | bytes, int, int], int]
 
 _loaded: dict[Target, tuple[mmap.mmap, _EntryPoint]] = {}
 
