@@ -258,3 +258,7 @@ The capture also matched the 8-byte pattern of the marker readings once, at s061
 - The erased replica took 204 s to catch up. Its first snapshot failed after 40 s, because the trainer had handed over as `worker_stalled` and its log had changed. The second took 150 s.
 - Trainers handed over as `worker_stalled` several times in that period, and after `kill-hub` the hub needed 99 s to use all neighbors.
 - In 221,346 responses `latest_reading` lacked a post that was over 2 s old, and in 95,795 the origin was over 15 s late.
+
+## All 400 sites
+
+The question is whether the promises and the time limits hold at the full number of sites and requests, and whether run 17's failures came from its shared machine. That needs one idle machine of 32 cores.

@@ -101,6 +101,11 @@ At 100 ms the hub used 99.9% of its neighbors, and at 300 ms 98.4%. The worst ed
   No election was near, the links were congested, and the replicas showed a new step up to 0.4 s apart. Replicas order steps, so the likely cause is a replica that still had an earlier publication of the same step. That is within the 2 s that a reading may take.
   The probe records neither the replica nor the step, so this is unconfirmed, and the check stays as it is.
 
+### The work on overload
+
+Two questions remain from run 3. Why does the hub lose its trainer without a fault of a replica, and do the changes against overload end that? One machine cannot answer them, because there the replicas
+have no link of their own that their clients can fill. The machines, the load and the order of the faults are those of run 3, so that the results can be compared. A rehearsal of the scripts has 9 small machines.
+
 ## C: 400 and 4,000 sites
 
 `07ff624c`, equal sites of 50 detectors, 40 on each machine, at an MTU of 1500. Each machine feeds its own sites and sends them 400 HTTPS requests/s over loopback. The figures are medians over the machines, for 60 s.
