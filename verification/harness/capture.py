@@ -11,6 +11,7 @@ import struct
 import sys
 import threading
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -45,6 +46,7 @@ PACKET_FILTER = (
 
 
 def open_capture_socket() -> socket.socket:
+    """Call this before any site starts, since it discards the packets that are already queued."""
     capture = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ETH_P_IP))
     instructions = b"".join(struct.pack("HBBI", *instruction) for instruction in PACKET_FILTER)
     buffer = ctypes.create_string_buffer(instructions)
@@ -53,6 +55,9 @@ def open_capture_socket() -> socket.socket:
     capture.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 29)
     capture.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
     capture.setblocking(False)
+    with suppress(BlockingIOError):  # what arrived before SO_ATTACH_FILTER was not filtered
+        while True:
+            capture.recv(1)
     return capture
 
 
