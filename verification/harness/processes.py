@@ -68,9 +68,11 @@ class SiteProcesses:
             command += [*SPLITCAST, "site", "run", site.directory]
             if server_count := self.server_counts.get(site.site_id):
                 command += ["--servers", server_count]
+            # Linux weighs sessions, and each worker starts its own. In one shared session, all
+            # servers together would have less weight than ten workers.
             with self.get_log_path(site).open("ab") as log:
                 self._processes[site.name] = start_process(
-                    *command, stdout=log, stderr=log, env=self._environment
+                    *command, stdout=log, stderr=log, env=self._environment, start_new_session=True
                 )
             self._killed_names.discard(site.name)
 
