@@ -8,6 +8,7 @@ import asyncio
 import inspect
 import logging
 import pickle
+import select
 from collections import deque
 from collections.abc import Awaitable, Callable
 from concurrent.futures import Executor, Future
@@ -46,6 +47,15 @@ class Channel(asyncio.Protocol):
     def is_answering(self) -> bool:
         """Whether a call of the other process is in progress."""
         return bool(self._running_calls)
+
+    def has_pending_io(self) -> bool:
+        """Return whether the socket awaits this process's next read or write."""
+        if self._transport is None or self._transport.is_closing():
+            return False
+        events = select.POLLIN | select.POLLOUT * bool(self._transport.get_write_buffer_size())
+        poller = select.poll()
+        poller.register(self._transport.get_extra_info("socket"), events)
+        return bool(poller.poll(0))
 
     def add_target(self, target: object) -> None:
         self._targets |= {base.__name__: target for base in type(target).__mro__}

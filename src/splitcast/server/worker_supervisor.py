@@ -16,7 +16,7 @@ from splitcast.ipc.shared_record import SharedRecord
 from splitcast.server.processes import fork_process, start_process
 from splitcast.system.clocks import read_monotonic
 from splitcast.system.priority import WorkerPriority, lower_thread_priority
-from splitcast.system.process_state import inspect_process
+from splitcast.system.process_state import SchedulerStatistics, inspect_process
 
 MIN_RESTART_DELAY_S = 0.05
 MAX_RESTART_DELAY_S = 5.0  # also the uptime after which the delay is reset
@@ -25,7 +25,8 @@ STOP_TIMEOUT_S = 2.0
 CHECK_PERIOD_S = 2.0  # a worker publishes at least once a second
 RECHECK_PERIOD_S = 0.25
 MAX_BLOCKED_CHECK_COUNT = 3
-MAX_STARVED_CPU_SHARE = 0.25
+MAX_STARVED_CPU_SHARE = 0.25  # of a core, for all threads
+MIN_STARVED_WAIT_SHARE = 0.25  # of the step thread's time, whatever the other threads get
 MAX_SAMPLE_AGE_S = 2.0
 MAX_SILENT_CPU_S = 120.0  # a start with 5,000 detectors takes up to 41 s
 
@@ -60,6 +61,7 @@ class WorkerSupervisor:
         self._seen_version = self._blocked_count = 0
         self._silence_cpu_s: float | None = None
         self._runnable_sample: tuple[float, float] | None = None  # the time and the CPU time
+        self._statistics: SchedulerStatistics | None = None
 
     async def wait_for_exit(self, channel: Channel) -> int:
         """Connect `channel` to the present worker, and return its exit status once it is reaped."""
@@ -93,7 +95,7 @@ class WorkerSupervisor:
             self._seen_version, self._blocked_count, self._silence_cpu_s = version, 0, None
         else:
             states, cpu_s = inspect_process(self.pid)
-            is_waiting = not states.isdisjoint((b"R", b"D"))
+            is_waiting = not states.isdisjoint((b"R", b"D")) or channel.has_pending_io()
             self._blocked_count = (
                 0 if is_waiting or channel.is_answering else self._blocked_count + 1
             )
@@ -109,11 +111,15 @@ class WorkerSupervisor:
                 self._blocked_count = 0
         channel.loop.call_later(delay_s, self.check_progress, channel)
 
-    def is_worker_starved(self) -> bool:
-        """Return whether it was runnable at the last call too, and has hardly run since."""
+    def is_worker_starved(self, channel: Channel) -> bool:
+        """Return whether it has waited for a CPU or for this process since the last call."""
         states, cpu_s = inspect_process(self.pid) if self.pid else (set(), 0.0)
         now, previous = read_monotonic(), self._runnable_sample
-        self._runnable_sample = (now, cpu_s) if b"R" in states else None
+        is_runnable = b"R" in states or channel.has_pending_io()
+        self._runnable_sample = (now, cpu_s) if is_runnable else None
+        if self._measure_wait_share() >= MIN_STARVED_WAIT_SHARE:
+            return True
+        # The kernel counts a wait only once it has ended.
         if not (previous and self._runnable_sample) or now - previous[0] > MAX_SAMPLE_AGE_S:
             return False
         return cpu_s - previous[1] < MAX_STARVED_CPU_SHARE * (now - previous[0])
@@ -125,6 +131,15 @@ class WorkerSupervisor:
                 self._send_signal(signal_number)
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._reap_worker(), STOP_TIMEOUT_S)
+
+    def _measure_wait_share(self) -> float:
+        """Return the step thread's share of waiting for a CPU, or 0 without a recent sample."""
+        previous, self._statistics = self._statistics, None
+        with suppress(OSError):  # the worker has ended, or the kernel does not tell
+            self._statistics = SchedulerStatistics(self.pid) if self.pid else None
+            if previous and read_monotonic() - previous.sample_time <= MAX_SAMPLE_AGE_S:
+                return previous.measure_shares()[1]
+        return 0.0
 
     def _build_arguments(
         self, worker_socket: socket.socket

@@ -44,7 +44,7 @@ class ReplicaStarter:
                 (supervisor.publication_record, supervisor.lease_record),
                 started_at,
                 site.apply_access,
-                supervisor.is_worker_starved,
+                partial(supervisor.is_worker_starved, site.channel),
                 site.get_status,
             )
             site.on_reconfigured()  # every server process must now read the leases
