@@ -15,7 +15,7 @@ from splitcast.replica import keys, link
 from splitcast.replica.link import ReplicaLink
 from splitcast.replica.links import ReplicaLinks
 from splitcast.replication.log import Log, VoteRecord, build_first_base
-from splitcast.replication.messages import Append, Entry, Group, Step
+from splitcast.replication.messages import Append, Entry, Group, LeaseGrant, Removal, Step
 from splitcast.schema.array_updates import add_change, freeze_array
 from splitcast.settings.replica_settings import REPLICATION_IDENTITY_FILE, ReplicaSettings
 
@@ -110,3 +110,32 @@ def test_first_step_of_a_trainer_refers_to_the_followers_last_one(has_base):
     assert [each.entries for each in received] == [entries] * has_base
     assert receiver._transport.abort.called != has_base
     assert links._add_base_step("r2", message).base_step is None  # as on the next connection
+
+
+def test_probe_is_acknowledged_and_is_no_message():
+    async def send_probes(listener):
+        loop, received = asyncio.get_running_loop(), asyncio.Queue()
+        _, sender = await loop.create_connection(ReplicaLink, *listener.getsockname())
+        _, receiver = await loop.connect_accepted_socket(ReplicaLink, listener.accept()[0])
+        delivery = asyncio.create_task(receiver.deliver_messages(received.put_nowait))
+        for epoch in range(3):
+            offset = sender.write_probe()
+            assert offset >= 4 * epoch
+            while sender.read_delivery().byte_count <= offset:
+                await asyncio.sleep(0.001)
+            assert 0 < sender.read_delivery().min_round_trip_s < 1
+            sender.write_messages([Removal(epoch)])
+            assert await received.get() == Removal(epoch)
+        delivery.cancel()
+        sender.abort()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        uvloop.run(asyncio.wait_for(send_probes(listener), 30))
+
+
+def test_forecast_of_a_lease_takes_neither_the_heartbeats_nor_the_entries_connection():
+    links = ReplicaLinks.__new__(ReplicaLinks)
+    links._members, links._inbound = {"r2": None}, {}
+    links._get_outbound = lambda name, member, purpose: purpose
+    grants = [LeaseGrant(1, 1, 0.0, 0.8, 1.0, 1, 1, 5, each) for each in (None, (b"forecast",))]
+    assert [links._find_route("r2", grant) for grant in grants] == ["control", "forecast"]

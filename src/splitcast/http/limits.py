@@ -18,6 +18,7 @@ from typing import Protocol
 from msgspec import Struct
 
 from splitcast.http.request_queue import RequestQueue
+from splitcast.http.send_window import SendWindow
 from splitcast.http.server_table import ServerTable
 from splitcast.system.clocks import read_monotonic
 
@@ -90,6 +91,7 @@ class ConnectionLimiter:
 
     def __init__(self, limits: ApiLimits, counters: ApiCounters, table: ServerTable) -> None:
         self.requests = RequestQueue()
+        self.window = SendWindow(table, self.requests)
         self._limits = limits
         self._counters, self.table = counters, table
         self.max_connections = count = reserve_descriptors(limits.max_connections)

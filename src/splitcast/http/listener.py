@@ -47,7 +47,7 @@ MIN_STORM_CLIENT_COUNT, STORM_SLICE_S = 256, 0.0005
 # Once requests wait for this long, further clients would only make all of them time out.
 MAX_REQUEST_DELAY_S = 1.25
 MAX_TIMEOUT_COUNT = 100  # each timeout of a queued request throttles one batch, up to this many
-THROTTLED_HANDSHAKE_PERIOD_S = 0.005
+THROTTLED_PERIOD_S, FULL_UPLINK_PERIOD_S = 0.005, 0.025  # between two handshakes
 # By which a process may have more connections than the one with the fewest.
 MAX_EXCESS_COUNT, MAX_EXCESS_FRACTION = 2, 1 / 32
 DEFERRAL_S, MAX_DEFERRAL_S = 0.001, 0.05
@@ -233,6 +233,7 @@ class Listener:
         requests.timeout_count = max(timeout_count - 1, 0)
         is_throttled = (
             timeout_count > 0
+            or self._limiter.window.is_reserve_full
             or requests.get_delay_s() > MAX_REQUEST_DELAY_S
             or self._counters.open_connections >= self._limiter.max_connections  # one is evicted
         )
@@ -242,8 +243,10 @@ class Listener:
         is_storm = self._handshakes.client_count >= MIN_STORM_CLIENT_COUNT and not is_throttled
         requests.slice_s = STORM_SLICE_S if is_storm else SLICE_S
         if self._handshakes.client_count:
-            delay_s = THROTTLED_HANDSHAKE_PERIOD_S if is_throttled else 0
-            self._loop.call_later(delay_s, self._start_handshakes)
+            period_s = (
+                FULL_UPLINK_PERIOD_S if self._limiter.window.is_reserve_full else THROTTLED_PERIOD_S
+            )
+            self._loop.call_later(period_s if is_throttled else 0, self._start_handshakes)
         self._share_pending_count()
 
     def _start_connection(self, client: AcceptedClient) -> None:

@@ -16,7 +16,7 @@ from splitcast.system.memory_file import create_memory_file
 MAX_SERVER_COUNT = 16
 MAX_ROW_COUNT = 1 << 21  # of address space; only the written pages use memory
 _ROW_BYTES = 8 * MAX_SERVER_COUNT
-FIRST_FREE_ROW = 3
+FIRST_FREE_ROW = 5
 
 
 class ServerTable:
@@ -33,8 +33,12 @@ class ServerTable:
         self.open_counts = self.get_row(0)
         self.pending_counts = self.get_row(1)  # accepted and not yet open; inf unless accepting
         self._feed_digests = self.get_row(2)  # a hash table, in which any process writes any cell
-        for index in range(MAX_SERVER_COUNT if is_new else 0):
-            self.remove_server(index)
+        self.sent_bytes = self.get_row(3)
+        self.send_limit = self.get_row(4)  # see `send_window.set_send_limit`; not by process
+        if is_new:
+            self.send_limit[0], self.send_limit[3] = inf, -inf
+            for index in range(MAX_SERVER_COUNT):
+                self.remove_server(index)
 
     def get_row(self, number: int) -> "memoryview[float]":
         return self._cells[number * MAX_SERVER_COUNT : (number + 1) * MAX_SERVER_COUNT]

@@ -3,17 +3,19 @@
 import asyncio
 import socket
 import ssl
+import struct
 from asyncio import FIRST_COMPLETED
 from collections import deque
 from collections.abc import Callable, Iterable
 from functools import cache
 from itertools import chain
-from typing import Literal, TypeVar, cast
+from typing import Literal, NamedTuple, TypeVar, cast
 
 from msgspec import MsgspecError, Struct, msgpack
 from msgspec.structs import replace
 
 from splitcast.errors import InputError
+from splitcast.http.send_window import count_unacknowledged_bytes
 from splitcast.replica.keys import Chain, decode_chain
 from splitcast.replication.configuration import Position
 from splitcast.replication.messages import Append, Entry, LeaseGrant, Message, Step
@@ -32,9 +34,10 @@ RESOLVER_POLL_PERIOD_S = 0.05
 NUMERIC_FLAGS = socket.NI_NUMERICHOST | socket.NI_NUMERICSERV
 LINK_ERRORS = (OSError, MsgspecError)
 
-Purpose = Literal["control", "bulk", "snapshot", "request"]
+Purpose = Literal["control", "bulk", "forecast", "snapshot", "request"]
 Record = TypeVar("Record")
 
+_DELIVERY = struct.Struct("=68xI48xQ20xI")  # tcpi_rtt, tcpi_bytes_acked, tcpi_min_rtt
 _MESSAGE_DECODER: msgpack.Decoder[Message] = msgpack.Decoder(Message)
 # The event loop's resolver has a shared thread pool, which one name that times out would fill.
 _get_resolver = cache(Resolver)
@@ -42,6 +45,12 @@ _get_resolver = cache(Resolver)
 
 class MissingStepError(ConnectionError):
     """It ends the connection, and the next one carries the whole step."""
+
+
+class Delivery(NamedTuple):
+    byte_count: int  # that the other end's kernel has acknowledged
+    min_round_trip_s: float
+    queueing_delay_s: float  # by which the smoothed round trip exceeds that
 
 
 class Greeting(Struct, frozen=True):
@@ -102,7 +111,10 @@ class ReplicaLink(asyncio.Protocol):
         buffer += data
         while len(buffer) >= (end := LENGTH_SIZE + int.from_bytes(buffer[:LENGTH_SIZE])):
             with memoryview(buffer)[LENGTH_SIZE:end] as frame:
-                if self._receive_message:
+                if not frame and self._receive_message:  # from `write_probe`
+                    if not self._transport.is_closing():
+                        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
+                elif self._receive_message:
                     try:
                         message = self._decode_message(frame)
                     except MissingStepError:
@@ -129,7 +141,8 @@ class ReplicaLink(asyncio.Protocol):
         """Pass on every message until the connection ends, and then raise OSError."""
         try:
             while self._frames:
-                receive_message(self._decode_message(self._frames.popleft()))
+                if frame := self._frames.popleft():
+                    receive_message(self._decode_message(frame))
             self._receive_message = receive_message
             if not self._transport.is_closing():
                 self._transport.resume_reading()
@@ -145,6 +158,22 @@ class ReplicaLink(asyncio.Protocol):
         )
         self._transport.write(data)
         return len(data)
+
+    def write_probe(self) -> int:
+        """Send an empty frame. It has arrived once `read_delivery` exceeds the result."""
+        if self._transport.is_closing():
+            return 0
+        acknowledged_bytes = self.read_delivery().byte_count
+        queued_bytes = count_unacknowledged_bytes(self._socket.fileno())
+        self.write_frame(b"")
+        return acknowledged_bytes + queued_bytes
+
+    def read_delivery(self) -> Delivery:
+        if self._transport.is_closing():
+            return Delivery(0, 0.0, 0.0)
+        info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _DELIVERY.size)
+        round_trip_us, byte_count, min_us = _DELIVERY.unpack(info)
+        return Delivery(byte_count, min_us / 1e6, (round_trip_us - min_us) / 1e6)
 
     async def wait_until_writable(self) -> None:
         await self._wait_until(lambda: self._is_writable)

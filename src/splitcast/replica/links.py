@@ -1,7 +1,8 @@
 """The connections that carry the protocol's messages.
 
-Each pair has a `control` connection and a `bulk` one, so that no entry delays a lease. A replica
-opens them for its requests, and gets the answers on the same connections.
+Each pair has a `control` connection and a `bulk` one, so that no entry delays a lease. A read lease
+with a forecast takes a third, so that it delays no heartbeat. A replica opens them for its
+requests, and gets the answers on the same connections.
 """
 
 import asyncio
@@ -32,6 +33,7 @@ from splitcast.replication.log import Log
 from splitcast.replication.messages import (
     Acknowledgment,
     Append,
+    LeaseGrant,
     Member,
     Message,
     Outbox,
@@ -100,6 +102,17 @@ class ReplicaLinks:
                 route.append(message)
         self.bytes_sent += sum(link.write_messages(batch) for link, batch in batches.items())
 
+    def list_voter_links(self) -> list[ReplicaLink]:
+        """Return an open control connection to each other voter, and dial those that have none."""
+        group = self._log.group
+        routes = (
+            self._inbound.get((name, "control"))
+            or self._get_outbound(name, group.members[name], "control")
+            for name in group.list_voters()
+            if name != self._settings.name
+        )
+        return [route for route in routes if isinstance(route, ReplicaLink)]
+
     def update_registry(self, configuration: Configuration) -> None:
         """Learn the keys and removals in `configuration`, and end refused connections."""
         registry = self._registry.merge_registry(keys.decode_registry(configuration))
@@ -162,13 +175,16 @@ class ReplicaLinks:
 
     def _find_route(self, recipient: str, message: Message) -> ReplicaLink | deque[Message] | None:
         purpose: Purpose = "bulk" if is_bulk_message(message) else "control"
+        if isinstance(message, LeaseGrant) and message.forecast is not None:
+            purpose = "forecast"
         inbound = self._inbound.get((recipient, purpose))
         if isinstance(message, Acknowledgment | Vote | Proposal):
             return inbound
         if (isinstance(message, Removal) and inbound) or recipient not in self._members:
             return inbound
-        if isinstance(message, Append):  # proposals need this connection too
+        if isinstance(message, Append):  # for proposals, and for the first read lease
             self._get_outbound(recipient, self._members[recipient], "bulk")
+            self._get_outbound(recipient, self._members[recipient], "forecast")
         return self._get_outbound(recipient, self._members[recipient], purpose)
 
     def _get_outbound(

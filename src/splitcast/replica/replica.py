@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from splitcast.errors import ReplicaUnavailableError, StorageError
 from splitcast.http.request_parser import Request
+from splitcast.http.server_table import ServerTable
 from splitcast.ipc.channel import Channel
 from splitcast.ipc.forecast_content import Content, Parts, decode_detector_table
 from splitcast.ipc.publication import Publication, decode_publication, encode_publication
@@ -33,6 +34,7 @@ from splitcast.replica.log_writer import LogWriter
 from splitcast.replica.notices import send_notices
 from splitcast.replica.service import DISK_TIMEOUT_S, MAX_HOLD_S, ReplicaService
 from splitcast.replica.snapshots import SnapshotTransfer
+from splitcast.replica.uplink_monitor import UplinkMonitor
 from splitcast.replication import leases
 from splitcast.replication.applier import InstallSnapshot
 from splitcast.replication.configuration import Configuration
@@ -130,6 +132,7 @@ class Replica(ForecastSource):
             ChangedPartsCoder(),
             ChangedPartsCoder(),
         )
+        self._uplink: UplinkMonitor | None = None
         self._running_requests: dict[int, Request] = {}  # by job_id
 
     def start_threads(self, start_thread: StartThread) -> None:
@@ -160,6 +163,12 @@ class Replica(ForecastSource):
         index = min(log.commit_index, log.durable_index)
         service.run_core(lambda _: service.core.applier.request_flush())
         await service.wait_until(lambda: not log.mark or log.mark.index >= index, FLUSH_TIMEOUT_S)
+
+    def limit_responses(self, table: ServerTable) -> None:
+        if self._uplink is None:
+            links = self._service.links
+            self._uplink = UplinkMonitor(table, links.list_voter_links)
+            links.start_task(self._uplink.run_probes())
 
     def is_replicated(self) -> bool:
         return True

@@ -35,6 +35,7 @@ from splitcast.http.responses import (
     get_status_code,
     remove_body,
 )
+from splitcast.http.send_window import count_unacknowledged_bytes
 from splitcast.server.forecast_stream import STREAM_HEAD, EventStream
 from splitcast.server.head_cache import Head, LimitedHead
 from splitcast.server.router import Router
@@ -72,6 +73,7 @@ class HttpConnection(asyncio.Protocol):
         "_router",
         "_transport",
         "_wait_start_time",
+        "_window",
         "is_authenticated",
         "last_request_time",
     )
@@ -88,7 +90,7 @@ class HttpConnection(asyncio.Protocol):
         self._counters = router.counters
         self._head: Head | None = None  # of its last forecast request
         self._refusing_head: LimitedHead | None = None  # while its 429 is delayed
-        self._limiter, self._requests = limiter, limiter.requests
+        self._limiter, self._requests, self._window = limiter, limiter.requests, limiter.window
         self._queued_input = b""  # precedes `_input`, and awaits its turn in `_requests`
         self._parser: RequestParser | None = None  # created on first use
         self._input = b""  # received and not yet parsed
@@ -130,9 +132,11 @@ class HttpConnection(asyncio.Protocol):
                 sent_bytes = write(self._descriptor, response)
             except OSError:
                 sent_bytes = 0  # the transport repeats the call, and handles the error
+            self._window.allowance -= sent_bytes
             if (
                 sent_bytes < len(response)
                 or self._counters.open_connections >= MIN_CONNECTION_COUNT
+                or self._window.allowance < 0
             ):
                 self._finish_write(response[sent_bytes:])
         else:
@@ -140,9 +144,12 @@ class HttpConnection(asyncio.Protocol):
 
     def _finish_write(self, unsent_data: bytes) -> None:
         if unsent_data:
-            self._transport.write(unsent_data)
+            self._write_records(unsent_data)
             self._update_flow_control()
-        else:
+            return
+        if self._window.allowance < 0:
+            self._window.add_bytes(0)
+        if self._counters.open_connections >= MIN_CONNECTION_COUNT:
             self._requests.count_request()
 
     def _receive_plaintext(self, data: bytes) -> None:
@@ -159,7 +166,8 @@ class HttpConnection(asyncio.Protocol):
 
     def _may_skip_queue(self, data: bytes) -> bool:
         """A new client has already waited for its handshake. Queued input has no memory limit."""
-        is_urgent = not (data.startswith(_QUEUED_PREFIXES) and (self._head or self._parser))
+        is_new = not (self._head or self._parser or self._window.is_full)
+        is_urgent = is_new or not data.startswith(_QUEUED_PREFIXES)
         return len(data) > SMALL_TRANSFER_BYTES or (
             is_urgent and self._requests.admit_urgent_request()
         )
@@ -309,10 +317,11 @@ class HttpConnection(asyncio.Protocol):
                 self._limiter.table.add_feed_host(peer[0])
             self._is_last_response = not self._admit_connection()
             if isinstance(response, EventStream) and not self._is_admitted:
-                message = "the site has its maximum number of connections"
-                response = encode_error_response(
-                    HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
-                )
+                response = _encode_overload("the site has its maximum number of connections")
+        if isinstance(response, LargeResponse) and not self._window.admit_download(self._is_sent):
+            response = _encode_overload(
+                "this replica's uplink is saturated; request fewer detectors, or use another one"
+            )
         if isinstance(response, (bytes, LargeResponse)):
             self._write_response(response, request)
         elif isinstance(response, EventStream):
@@ -324,6 +333,12 @@ class HttpConnection(asyncio.Protocol):
             self._start_wait()
             request.is_abandoned = partial(self._is_job_abandoned, response)
             response.add_done_callback(partial(self._finish_job, request))
+
+    def _is_sent(self) -> bool:
+        """Return whether the client has acknowledged every response, or has left."""
+        return self._transport.is_closing() or not (
+            self._chunks or self._is_write_paused or count_unacknowledged_bytes(self._descriptor)
+        )
 
     def _start_wait(self) -> None:
         self._is_waiting = True
@@ -400,7 +415,8 @@ class HttpConnection(asyncio.Protocol):
             self._router.streams.add_stream(self, stream)
 
     def is_writable(self) -> bool:
-        return not (self._is_write_paused or self._chunks or self._transport.is_closing())
+        is_sending = self._is_write_paused or self._chunks
+        return not (is_sending or self._window.is_reserve_full or self._transport.is_closing())
 
     def write_event(self, event: bytes, is_last: bool = False) -> None:
         """Call it only if `is_writable`. As in `data_received`, a direct write is then safe."""
@@ -415,6 +431,7 @@ class HttpConnection(asyncio.Protocol):
                 sent_bytes = write(self._descriptor, records)
             except OSError:
                 sent_bytes = 0  # the transport repeats the call, and handles the error
+            self._window.add_bytes(sent_bytes)
             if sent_bytes < len(records):
                 self._finish_write(records[sent_bytes:])
 
@@ -458,10 +475,14 @@ class HttpConnection(asyncio.Protocol):
 
     def _write_data(self, data: bytes) -> None:
         if records := self._encrypt_data(data):
-            self._transport.write(records)
+            self._write_records(records)
+
+    def _write_records(self, records: bytes) -> None:
+        self._transport.write(records)
+        self._window.add_bytes(len(records))
 
     def _write_last_data(self, data: bytes) -> None:
-        self._transport.write(data)
+        self._write_records(data)
         if not self._transport.is_closing():
             self._transport.write_eof()
 
@@ -491,3 +512,7 @@ class HttpConnection(asyncio.Protocol):
         else:
             input_bytes = len(self._input) + (parser.get_memory_bytes() if parser else 0)
             self._limiter.update_transfer(self, input_bytes + transport.get_write_buffer_size())
+
+
+def _encode_overload(message: str) -> bytes:
+    return encode_error_response(HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER))

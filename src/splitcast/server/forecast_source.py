@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 from typing import Protocol
 
 from splitcast.http.request_parser import Request
+from splitcast.http.server_table import ServerTable
 from splitcast.ipc.shared_publication import PublicationReader, ServedForecast
 from splitcast.ipc.shared_record import SharedRecord
 from splitcast.schema.status import SiteStatus
@@ -28,6 +29,10 @@ class ForecastSource(Protocol):
 
     def is_replicated(self) -> bool:
         return False
+
+    def limit_responses(self, table: ServerTable) -> None:
+        """Keep the send limit in `table` current from now on. Repeated calls do nothing."""
+        return None
 
     def wait_for_forecast(self) -> asyncio.Future[None] | None:
         """Return a future if a missing forecast is expected soon."""

@@ -101,15 +101,17 @@ class HttpsConnection(HttpConnection):
                     return self._transport.abort()
                 except OSError:
                     sent_bytes = 0  # the transport repeats the call, and handles the error
+                self._window.allowance -= sent_bytes
                 if (
                     sent_bytes < len(response)
                     or self._counters.open_connections >= MIN_CONNECTION_COUNT
+                    or self._window.allowance < 0
                 ):
                     self._finish_write(response[sent_bytes:])
                 return
             self._receive_plaintext(plaintext)
         if self._output.pending and not self._transport.is_closing():
-            self._transport.write(self._output.read())
+            self._write_records(self._output.read())
         if self._is_session_closed or self._is_write_paused:
             self._update_flow_control()
 

@@ -159,6 +159,7 @@ class ServerPool:
     def _run_tick(self) -> None:
         if self._site.has_replicas():
             self._pacer.max_pause_s = MAX_REPLICATING_PAUSE_S
+            self._site.source.limit_responses(self._table)
         self._pacer.update_period()
         self._check_servers()
 
