@@ -11,6 +11,6 @@ QoS 0 or a broker that has lost the session. The message's new readings are stor
 
 **Limit.** A retained message that repeats an earlier one byte for byte cannot be told from that one, since the protocol gives it neither an age nor an id.
 
-**Cost.** Each batch with a new message also writes up to 2.3 KB of digests, and the store keeps about 1 MB of them.
+**Cost.** Each batch with a new message also writes up to 2.3 KB of digests, and the store keeps about 1 MB of them. Saving a batch of 20 messages in process took 0.61 to 0.63 ms of CPU time, and 0.58 to 0.65 ms without the digests (three alternating runs on a busy machine).
 
 **Test.** tests/sources/test_open_source_bugs.py: `test_retained_revision_is_stored_after_the_broker_has_lost_the_session`, and `test_superseded_retained_message_stays_a_repetition` against PS1.
