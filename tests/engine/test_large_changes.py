@@ -2,6 +2,7 @@
 
 import dataclasses
 import random
+from unittest.mock import create_autospec
 
 import numpy as np
 import pytest
@@ -10,6 +11,7 @@ from splitcast.engine import publisher
 from splitcast.history.site_history import SiteHistory
 from splitcast.model.block_network import BlockNetwork
 from splitcast.model.site_model import SiteModel
+from splitcast.model.split_network import SplitNetwork
 from splitcast.protocol.messages import EMBEDDING_SIZE, LIVE_ROW_COUNT, MAX_STALENESS
 from splitcast.simulation.traffic import generate_site_readings
 from tests.support import engine
@@ -260,3 +262,17 @@ def test_any_order_of_work_serves_fresh_inputs_and_ends_in_the_exact_forecast(dr
     embeddings = np.zeros((len(engine.neighbors), LIVE_ROW_COUNT, EMBEDDING_SIZE), np.float32)
     expected = forecaster.predict(encoding, embeddings, np.zeros(len(embeddings), bool))
     np.testing.assert_array_equal(served.values, expected.values)
+
+
+def test_first_blocks_are_forecast_while_the_recovery_listens(driver, read_origins, monkeypatch):
+    gather = create_autospec(SplitNetwork.gather_chunk, side_effect=SplitNetwork.gather_chunk)
+    monkeypatch.setattr(SplitNetwork, "gather_chunk", gather)
+    early, late = EngineDriver(), EngineDriver()
+    late.engine._prepares_first_blocks = False
+    early.begin_step()
+    run_idle_work(early)
+    assert not (early.engine.recovery.is_complete or gather.called)
+    assert read_origins == [START_WALL] * len(early.history.blocks)
+    forecast = early.start_serving().get_forecast()
+    assert len(read_origins) == len(early.history.blocks) and gather.called
+    np.testing.assert_array_equal(forecast.values, late.start_serving().get_forecast().values)

@@ -173,6 +173,7 @@ class Engine:
         self._confirmed: PreparedForecast | None = None  # saved, but not published yet
         self._live_encoding: LiveEncoding | None = None
         self._lacks_first_blocks = False  # the first step waits for `_forecast_first_blocks`
+        self._prepares_first_blocks = self.publisher.is_large  # while the recovery listens
         self._has_new_model = False  # whose first step is the next one
         self._state_sources: dict[str, tuple[PackedArray, object]] = {}  # for `pack_arrays`
         self._withheld_origin: int | None = None  # the last one that this process has withheld
@@ -237,7 +238,10 @@ class Engine:
         """
         if not self._has_idle_work() or now.monotonic >= self.get_due_time():
             return False
-        if self._lacks_first_blocks:
+        if self._prepares_first_blocks:
+            forecaster, origin = self.model.create_forecaster(), self.publisher.get_origin(now.wall)
+            self._prepares_first_blocks = forecaster.prepare_first_block(self.history, origin)
+        elif self._lacks_first_blocks:
             self._forecast_first_blocks(now)
         elif self.publisher.has_new_readings and not self.prefers_batches():
             self.publisher.refresh_readings(now)
@@ -264,6 +268,7 @@ class Engine:
             now, len(self.neighbors), self.parameters.replay
         ):
             self._last_slot = self.checkpoint.step  # a slot with only heartbeats can still be run
+            self._prepares_first_blocks = False
             self._withhold_unrecorded_pools(now)
             self._resume_saved_step(now)
         elif recovery.is_complete and recovery.unrecorded_time is not None:
@@ -359,7 +364,8 @@ class Engine:
     def _has_idle_work(self) -> bool:
         publisher = self.publisher
         slice_count = publisher.origin_slice_count + publisher.screening_slice_count
-        has_forecast_work = self._lacks_first_blocks or publisher.has_new_readings
+        has_first_blocks = self._prepares_first_blocks or self._lacks_first_blocks
+        has_forecast_work = has_first_blocks or publisher.has_new_readings
         return has_forecast_work or slice_count > 0 or self.model.has_waiting_batches
 
     def _configure_exchange(self) -> None:

@@ -152,6 +152,17 @@ class Forecaster:
         if self._cache.prepare_origin(encoding.live.history, origin, block_limit):
             self._predict_ahead(encoding.live, origin)
 
+    def prepare_first_block(self, history: SiteHistory | History, origin: int) -> bool:
+        """Do one more block's share of the first forecast. Return False if none was left.
+
+        It pools no readings, so it may precede `SiteModel.withhold_unrecorded_pools`.
+        """
+        has_prepared = self._cache.prepare_origin(history, origin, 1)
+        for index, block in enumerate(self._network.blocks):
+            for quantity in inputs.quantities if (inputs := block.live_inputs.get(origin)) else ():
+                _ = self.parts[quantity].blocks[index].tensors  # they are cached
+        return has_prepared
+
     def predict(
         self, encoding: LiveEncoding, neighbor_embeddings: Floats, neighbor_mask: Booleans
     ) -> Prediction:

@@ -47,7 +47,7 @@ class QuantityForecaster:
         self.cache_key = object()  # which, unlike this object, keeps no large array alive
 
     @cached_property
-    def _tensors(self) -> Tensors:
+    def tensors(self) -> Tensors:
         """Each member's attention, and its other weights, under the member's name."""
         pairs = build_pairs(self._block.closeness, self._correlation_sums.astype(np.float32))
         return {
@@ -81,7 +81,7 @@ class QuantityForecaster:
             inputs.interval_factors,
             np.array([*shares, live.reader.grid.rows_per_bin, rounding_limit], np.float32),
             *inputs.member_inputs,
-            **self._tensors,
+            **self.tensors,
         )
         is_speed = self._quantity == "speed"
         forecasts = MemberForecasts(

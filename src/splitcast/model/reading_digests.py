@@ -21,6 +21,7 @@ from splitcast.schema.time_grid import DAY_S, HOUR_S
 RECENT_SPAN_S = 2 * HOUR_S  # of the readings before an origin that its recent digest covers
 LEVEL_CODE_COUNT = 2 * len(QUANTITIES)
 _MARGIN_BIN_COUNT = 2  # by which another thread may advance the window during a computation
+_PREPARED_DAY_COUNT = 28  # at once; each temporary then has up to 10 MB
 _MODULUS = 2**24 - 3  # a prime, below which float32 is exact
 _WEIGHT_MODULUS, _WEIGHT_FACTOR = 4093, 1103  # a prime, and a step that permutes its residues
 
@@ -63,6 +64,23 @@ def compute_day_digests(history: History, days: range, end_time: int) -> Integer
             results.pop((compute_day_digests, start - 2 * HOUR_S), None)  # of an earlier end_time
             results[key] = day_digests
     return digests
+
+
+def prepare_day_digests(history: History) -> None:
+    """Let `compute_day_digests` find the past days that lie wholly within the window.
+
+    Its calls are long, so that several threads can run it despite the GIL.
+    """
+    results, grid, latest = history.past_results, history.grid, history.latest_timestamp or 0
+    first_day = max(latest - grid.window_days * DAY_S + 4 * HOUR_S, 0) // DAY_S + 1
+    starts = range(first_day * DAY_S, latest - PAST_AGE_S - DAY_S, DAY_S)
+    missing = [start for start in starts if (compute_day_digests, start) not in results]
+    offsets_s = np.arange(grid.bin_s, DAY_S + 1, grid.bin_s)
+    for index in range(0, len(missing), _PREPARED_DAY_COUNT):
+        batch = missing[index : index + _PREPARED_DAY_COUNT]
+        digests = _compute_digests(history, np.add.outer(batch, offsets_s), history.read_means)
+        for start, day_digests in zip(batch, digests, strict=True):
+            results[compute_day_digests, start] = day_digests
 
 
 def compute_level_codes(history: History) -> Integers:

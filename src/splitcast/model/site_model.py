@@ -98,6 +98,11 @@ class SiteModel:
             prepared = self._prepared_layout = manifest, partition, layout
         return prepared[2]
 
+    def list_sent_blocks(self) -> list[int]:
+        """Return the indexes of the blocks that have a member of a sent group."""
+        chunks = self._network.layout.chunks
+        return sorted({source.block_index for chunk in chunks for source in chunk.sources})
+
     def get_slot_digests(self, neighbor_id: str) -> tuple[tuple[int, ...], tuple[int, ...]]:
         """Return the digests of the groups in the sent slots, and in the received ones."""
         sent, received = (tuple(map(compute_group_digest, x)) for x in self._edges[neighbor_id])

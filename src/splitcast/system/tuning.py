@@ -15,7 +15,7 @@ from contextlib import contextmanager
 
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8
 PR_SET_DUMPABLE, PR_SET_THP_DISABLE = 4, 41
-KEPT_HEAP_SIZE = 1 << 20
+KEPT_HEAP_SIZE, HEAP_BLOCK_BYTES, BULK_HEAP_BLOCK_BYTES = 1 << 20, 2 << 20, 32 << 20
 MIN_TRIM_PERIOD_S, MAX_TRIM_PERIOD_S = 5.0, 600.0
 # Page faults between two checks that show bulk work. A small site's batches cause about 1,000.
 MIN_BULK_FAULT_COUNT = 2048
@@ -30,13 +30,12 @@ DEFAULT_FULL_COLLECTION_THRESHOLD, SERVER_FULL_COLLECTION_THRESHOLD = gc.get_thr
 _LIBC = ctypes.CDLL(None)
 
 
-def configure_process(heap_block_bytes: int = 2 << 20) -> None:
+def configure_process(heap_block_bytes: int = HEAP_BLOCK_BYTES) -> None:
     """An allocation under `heap_block_bytes` reuses freed memory, instead of a new mapping."""
     # Keep a step's temporary arrays in the heap, instead of faulting them in on every step.
     if hasattr(_LIBC, "mallopt"):
         _LIBC.mallopt(M_ARENA_MAX, 1)
-        _LIBC.mallopt(M_MMAP_THRESHOLD, heap_block_bytes)
-        _LIBC.mallopt(M_TRIM_THRESHOLD, 4 * heap_block_bytes)
+    _set_heap_block_size(heap_block_bytes)
     # NumPy requests huge pages for the history, which gains nothing from them. A virtual machine
     # may return its free ones to the host, and the first access to one then takes about 20 ms.
     _LIBC.prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0)
@@ -44,6 +43,23 @@ def configure_process(heap_block_bytes: int = 2 << 20) -> None:
     # process that lacks the capability still gets no access.
     _LIBC.prctl(PR_SET_DUMPABLE, 1, 0, 0, 0)
     sys.setswitchinterval(SHORT_SWITCH_INTERVAL_S)
+
+
+@contextmanager
+def reuse_large_allocations() -> Iterator[None]:
+    """For bulk work in a site's process, whose temporaries would each be a new mapping."""
+    _set_heap_block_size(BULK_HEAP_BLOCK_BYTES)
+    try:
+        yield
+    finally:
+        _set_heap_block_size(HEAP_BLOCK_BYTES)
+        release_free_memory()
+
+
+def _set_heap_block_size(byte_count: int) -> None:
+    if hasattr(_LIBC, "mallopt"):
+        _LIBC.mallopt(M_MMAP_THRESHOLD, byte_count)
+        _LIBC.mallopt(M_TRIM_THRESHOLD, 4 * byte_count)
 
 
 def release_free_memory() -> None:

@@ -100,8 +100,11 @@ class HistoryFile:
         self._replaced_stamp: tuple[int, int] | None = None
         self._verified_stamp: tuple[int, int] | None = None  # see `may_be_damaged`
 
-    def verify_files(self, block: History) -> VerifiedFile | None:
-        """Return None unless they are valid for `block`. It hardly needs the GIL."""
+    def verify_files(self, block: History, buffer: memoryview | None = None) -> VerifiedFile | None:
+        """Return None unless they are valid for `block`.
+
+        It hardly needs the GIL, and less often with a large `buffer` for its reads.
+        """
         self._mapped = None
         try:
             content, key = memoryview(self.index_path.read_bytes()), self._compute_key(block)
@@ -111,7 +114,7 @@ class HistoryFile:
                 return None
             index = msgpack.decode(payload[len(key) :], type=_Index)
             file = _open_locked(self._data_path, os.O_RDWR)
-            is_valid = _verify_extents(file, [*index.ring_extents, *index.other_extents])
+            is_valid = _verify_extents(file, [*index.ring_extents, *index.other_extents], buffer)
         except OSError:
             return None
         return VerifiedFile(key, file, index) if is_valid else None
@@ -322,12 +325,15 @@ def _read_damage_stamp(file: io.FileIO) -> tuple[int, int] | None:
     return None
 
 
-def _verify_extents(file: io.FileIO, extents: list[_Extent]) -> bool:
+def _verify_extents(
+    file: io.FileIO, extents: list[_Extent], own_buffer: memoryview | None = None
+) -> bool:
     """It uses no mapping, in which an unreadable page would end the process with SIGBUS.
 
     Small extents share a read, since each release of the GIL costs a wait for it.
     """
-    buffer, buffered = np.empty(VERIFIED_SIZE, np.uint8).data, range(0)  # its offsets in the file
+    buffer = own_buffer or np.empty(VERIFIED_SIZE, np.uint8).data
+    buffered = range(0)  # its offsets in the file
 
     def read_piece(start: int, stop: int) -> memoryview:
         nonlocal buffered
@@ -337,12 +343,12 @@ def _verify_extents(file: io.FileIO, extents: list[_Extent]) -> bool:
 
     try:
         for start, size, expected in sorted({*extents}):
-            if size <= VERIFIED_SIZE:
+            if size <= len(buffer):
                 actual = _compute_digest(read_piece(start, start + size))
             else:
                 digest = xxhash.xxh3_128()
-                for offset in range(start, start + size, VERIFIED_SIZE):
-                    digest.update(read_piece(offset, min(offset + VERIFIED_SIZE, start + size)))
+                for offset in range(start, start + size, len(buffer)):
+                    digest.update(read_piece(offset, min(offset + len(buffer), start + size)))
                 actual = digest.digest()
             if actual != expected:
                 return False

@@ -12,10 +12,14 @@ one piece, and a correction of today does not wait for the screening of an impor
 import logging
 import math
 import os
+import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
+
+import numpy as np
 
 from splitcast.errors import StorageError
 from splitcast.history.history import History
@@ -48,6 +52,7 @@ PAUSE_FACTOR, MAX_PAUSE_S = 1.0, 0.25
 MAX_PENDING_VALUE_COUNT = 32_000_000  # the blocks with more are built again
 MIN_PARALLEL_READING_COUNT = 20_000_000  # fewer take a few seconds in one process
 LOADING_THREAD_COUNT = 4
+READ_BUFFER_SIZE = 14 << 20  # of such a thread; it holds a ring
 # Short of memory, every file may be damaged all the time. Verifying them then takes 1% of the time.
 MIN_VERIFICATION_PAUSE_S, VERIFICATION_PAUSE_FACTOR, VERIFICATION_TURN_S = 5.0, 100, 0.05
 
@@ -124,7 +129,13 @@ class HistoryQueue:
         cpu_count = min(len(os.sched_getaffinity(0)), MAX_PROCESS_COUNT)
         thread_count = max(cpu_count - 1, LOADING_THREAD_COUNT)
         executor = ThreadPoolExecutor(thread_count, "history-file")
-        futures = {x: executor.submit(self._states[x].file.verify_files, x) for x in blocks}
+        buffers = defaultdict[int, memoryview](lambda: np.empty(READ_BUFFER_SIZE, np.uint8).data)
+
+        def verify_block(block: History) -> VerifiedFile | None:
+            buffer = buffers[threading.get_ident()] if len(blocks) > thread_count else None
+            return self._states[block].file.verify_files(block, buffer)
+
+        futures = {x: executor.submit(verify_block, x) for x in blocks}
         executor.shutdown(wait=False)
         return futures
 

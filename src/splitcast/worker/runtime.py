@@ -20,6 +20,7 @@ from splitcast.engine.model_settings import parse_model_settings
 from splitcast.engine.replay_origin import Origin
 from splitcast.engine.report import build_status
 from splitcast.errors import StorageError
+from splitcast.model.reading_digests import prepare_day_digests
 from splitcast.protocol.clock import compute_phase
 from splitcast.region.manifest import Manifest, get_published_manifest
 from splitcast.schema.forecast import Forecast
@@ -32,6 +33,7 @@ from splitcast.system.clocks import read_instant, read_monotonic
 from splitcast.system.foreground import leave_foreground, run_in_foreground, take_turn
 from splitcast.system.priority import CpuWaitClock
 from splitcast.system.threads import pause_thread
+from splitcast.system.tuning import reuse_large_allocations
 from splitcast.transport.network import PeerNetwork, open_listener
 from splitcast.worker.fencing import create_incarnation
 from splitcast.worker.history_loader import PreparedHistory, create_history_loader
@@ -39,6 +41,7 @@ from splitcast.worker.history_loader import PreparedHistory, create_history_load
 # At the end of each interval. It must contain a publication, of which there is one per second.
 MIN_RECORDING_WINDOW_S = 3.0
 MAX_YIELD_S, YIELD_POLL_PERIOD_S = 0.75, 0.05
+DIGEST_THREAD_COUNT = 4  # more would mostly wait for the GIL
 
 logger = logging.getLogger(__name__)
 
@@ -111,10 +114,15 @@ class SiteRuntime:
         self.engine = self._create_engine(configuration, epoch=0)
         network = PeerNetwork(self.engine.exchange, listener, configuration) if listener else None
         self.network = network
-        # Handshakes advance during the load, so that it overlaps the recovery's listening time.
-        self.loader.load_first_blocks(
-            lambda: network.poll_connections(read_monotonic()) if network else None
-        )
+
+        def poll_connections() -> None:
+            """Handshakes advance during the load, which so overlaps the recovery's listening."""
+            if network:
+                network.poll_connections(read_monotonic())
+
+        self.loader.load_first_blocks(poll_connections)
+        if network:
+            self._prepare_digests(poll_connections)
         # A live site scores mid-minute: its readings have arrived, and the ingest peak is over.
         period_s = min(configuration.manifest.parameters.interval_s, 60)
         self.recording_delay_s = period_s * (0.2 + 0.5 * compute_phase(configuration.site_id))
@@ -126,6 +134,7 @@ class SiteRuntime:
         self._checkpoints, self.loader.served_history = steps, self.loader.history
         self.engine = self._create_engine(configuration, epoch)
         self._has_replaced_engine = True
+        self._prepare_digests(lambda: None)
         listener = open_listener(configuration.settings)
         self.network = PeerNetwork(self.engine.exchange, listener, configuration)
 
@@ -268,6 +277,15 @@ class SiteRuntime:
             else:
                 neighbor.connection = "not_approved"
         return status
+
+    def _prepare_digests(self, after_block: Callable[[], object]) -> None:
+        """A large site's first embeddings need them, and one thread would take over a second."""
+        all_blocks = self.loader.history.blocks
+        blocks = [all_blocks[index] for index in self.engine.model.list_sent_blocks()]
+        if len(blocks := [block for block in blocks if block.is_loaded]) > DIGEST_THREAD_COUNT:
+            with reuse_large_allocations(), ThreadPoolExecutor(DIGEST_THREAD_COUNT) as executor:
+                for _ in executor.map(prepare_day_digests, blocks):
+                    after_block()
 
     def _load_history(
         self, configuration: SiteConfiguration, obsolete_event: threading.Event
