@@ -54,7 +54,7 @@ MAX_REFRESHED_BLOCK_COUNT = 6
 BLOCK_DELAY_PERIODS = 0.07
 # A larger site forecasts the next origin ahead, in this multiple of the steps that its blocks need.
 ORIGIN_LEAD_FACTOR = 1.5
-SLICE_COUNT = 2  # into which the work between steps divides MAX_REFRESHED_BLOCK_COUNT blocks
+SLICE_COUNT = 2  # into which the next origin's work divides MAX_REFRESHED_BLOCK_COUNT blocks
 
 
 class Snapshot(Struct, frozen=True):
@@ -228,7 +228,7 @@ class ForecastPublisher:
 
     def schedule_slices(self, wall: float) -> None:
         """Allow one step's share of `prepare_next_origin` and `screen_deferred_blocks`."""
-        self.screening_slice_count = SLICE_COUNT * any(x.deferred for x in self._history.blocks)
+        self.screening_slice_count = int(any(x.deferred for x in self._history.blocks))
         if self._origin_lead_s and (publication := self._publication):
             self._next_origin = self.get_origin(wall + self._origin_lead_s)
             is_due = self._next_origin > publication.forecast.origin
@@ -244,8 +244,8 @@ class ForecastPublisher:
             inputs.forecaster.prepare_origin(inputs.encoding, self._next_origin, block_limit)
 
     def screen_deferred_blocks(self) -> None:
-        """Screen the next few blocks that have deferred readings. A publication then has them."""
-        blocks, block_limit = self._history.blocks, MAX_REFRESHED_BLOCK_COUNT // SLICE_COUNT
+        """Screen the next few blocks that have deferred readings. One publication then has them."""
+        blocks, block_limit = self._history.blocks, MAX_REFRESHED_BLOCK_COUNT
         self.screening_slice_count -= 1
         indexes = [*range(self._screening_index, len(blocks)), *range(self._screening_index)]
         for index in [x for x in indexes if blocks[x].deferred][:block_limit]:

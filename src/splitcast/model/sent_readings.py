@@ -95,6 +95,9 @@ class SentReadings:
         self._last_origin, self._versions = previous._last_origin, previous._versions
         self._features, self._inherited_count = previous._features, previous._inherited_count
         self.held_pools.adopt_rows(previous.held_pools)
+        if np.array_equal(self._table, previous._table):  # only new blocks need their digests
+            self.sealed_time = previous.sealed_time
+            self._compared_versions = previous._compared_versions
 
     def compare_readings(
         self, history: SiteHistory | History, origin: int, is_live: bool, find_exposed: ExposureTest
