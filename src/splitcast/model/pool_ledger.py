@@ -58,7 +58,7 @@ class _Timeline:
         """Return the days since 1970 on which any column is in a pool, in ascending order."""
         times, indexes = self._keys & _MAX_TIME, np.flatnonzero(self._labels > BLOCKED_LABEL)
         first_days, last_days = times[indexes] // DAY_S, (times[indexes + 1] - 1) // DAY_S
-        spans = set(zip(first_days.tolist(), last_days.tolist(), strict=True))
+        spans = (divmod(x, 1 << 32) for x in np.unique(first_days << 32 | last_days).tolist())
         return sorted({day for first, last in spans for day in range(first, last + 1)})
 
     def set_labels(self, column_keys: Integers, start: int, stop: int, labels: Integers) -> None:
