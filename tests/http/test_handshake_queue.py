@@ -32,7 +32,7 @@ def test_hosts_take_turns_and_disconnected_clients_are_discarded(accept_client):
     assert queue.client_count == 0
 
 
-def test_newer_half_and_the_oldest_client_can_be_first(accept_client):
+def test_any_client_can_be_first_and_the_oldest_is_favored(accept_client):
     random.seed(0)
     clients = [accept_client("a") for _ in range(10)]
     first_counts = [0] * 10
@@ -41,7 +41,7 @@ def test_newer_half_and_the_oldest_client_can_be_first(accept_client):
         for client in clients:
             queue.add_client(client)
         first_counts[clients.index(queue.take_client())] += 1
-    assert first_counts == pytest.approx([250] + 4 * [0] + 5 * [350], abs=50)
+    assert first_counts == pytest.approx([425] + 9 * [175], abs=50)
 
 
 def test_hosts_of_feeds_have_every_other_turn(accept_client):

@@ -12,7 +12,8 @@ import psutil
 import pytest
 
 from splitcast.http import limits, listener
-from splitcast.http.request_queue import RequestQueue
+from splitcast.http.handshake_policy import STORM, HandshakePolicy, Shares
+from splitcast.http.request_queue import SLICE_S
 from splitcast.http.server_table import ServerTable
 from splitcast.system.clocks import read_monotonic
 from tests.support.api import RunningApi, encode_post, encode_request
@@ -46,7 +47,7 @@ def test_only_waiting_clients_get_a_handshake(start_api, monkeypatch):
 
 
 def test_request_is_answered_between_queued_handshakes(start_api, monkeypatch):
-    monkeypatch.setattr(listener, "HANDSHAKE_BATCH_SIZE", 1)
+    monkeypatch.setattr(HandshakePolicy, "select_shares", lambda *_: Shares(1, 512, SLICE_S, 0))
     api, client_hello = start_api(https=True), encode_client_hello()
     client, connection_counts = api.connect(), []
     assert client.send_request(encode_request()).status == 200
@@ -86,25 +87,21 @@ def record_handshake_batches(api, monkeypatch, client_count):
     return batches
 
 
-def test_many_waiting_handshakes_shorten_the_slice_of_requests(start_api, monkeypatch):
-    monkeypatch.setattr(listener, "MIN_STORM_CLIENT_COUNT", 10)
+def test_storm_shortens_the_slice_of_requests_until_no_client_waits(start_api, monkeypatch):
+    monkeypatch.setattr(HandshakePolicy, "select_shares", lambda *_: STORM)
     batches = record_handshake_batches(start_api(https=True), monkeypatch, 30)
-    short_s, normal_s = listener.STORM_SLICE_S, listener.SLICE_S
-    assert batches == [(8, short_s), (8, short_s), (8, normal_s), (6, normal_s)]
+    assert batches == [(8, STORM.slice_s)] * 3 + [(6, SLICE_S)]
 
 
-def test_handshakes_are_throttled_while_requests_wait_long(start_api, monkeypatch):
-    monkeypatch.setattr(listener, "MIN_STORM_CLIENT_COUNT", 10)
-    monkeypatch.setattr(RequestQueue, "get_delay_s", lambda _: 2.0)
-    batches = record_handshake_batches(start_api(https=True), monkeypatch, 30)
-    assert batches == [(1, listener.SLICE_S)] * 30
-
-
-def test_each_timeout_of_a_queued_request_throttles_one_batch(start_api, monkeypatch):
-    requests = (api := start_api(https=True)).server.limiter.requests
-    requests.timeout_count, requests.waiting_count = 3, 50
-    batches = record_handshake_batches(api, monkeypatch, 19)
-    assert [size for size, _ in batches] == [1, 1, 1, 8, 8]
+def test_policy_learns_the_delay_of_each_connections_first_request(start_api, monkeypatch):
+    monkeypatch.setattr(HandshakePolicy, "count_handshake", count_handshake := Mock())
+    monkeypatch.setattr(HandshakePolicy, "count_first_request", count_request := Mock())
+    client = start_api(https=True).connect()
+    wait_until(lambda: count_handshake.called)
+    time.sleep(0.05)
+    assert [client.send_request(encode_request()).status for _ in range(3)] == [200] * 3
+    ((delay_s,),) = (call.args for call in count_request.call_args_list)
+    assert 0.04 < delay_s < 60 and count_handshake.call_count == 1
 
 
 def test_host_that_has_posted_gets_its_handshake_before_the_others(start_api, monkeypatch):
@@ -133,7 +130,7 @@ def test_backlog_is_short_while_clients_wait_long_in_the_kernel(start_api, monke
         backlogs.append(read_backlog())
         client.socket.close()
 
-    monkeypatch.setattr(listener, "TLS_ACCEPT_BATCH_SIZE", 4)
+    monkeypatch.setattr(listener, "NORMAL", Shares(1, 4, SLICE_S, 0))
     monkeypatch.setattr(listener, "LATE_ACCEPT_PERIOD_S", 0)
     monkeypatch.setattr(listener, "SHORT_BACKLOG_S", 0.5)
     api, backlogs = start_api(https=True), []

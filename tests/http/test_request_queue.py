@@ -1,6 +1,8 @@
+import asyncio
 import select
 import socket
 import time
+from functools import partial
 from math import inf
 
 import pytest
@@ -169,6 +171,26 @@ def test_tokens_take_turns(api):
     pause_queue(api)()  # starts a slice
     assert [client.read_response().status for client in others] == [200, 200]
     assert queue.waiting_count == 18
+
+
+@pytest.mark.parametrize(
+    ("is_replica", "age_s", "expected_order"),
+    [(False, 0.5, "abc"), (True, 0.05, "abc"), (True, 0.5, "cba"), (True, 1.5, "abc")],
+)
+def test_replica_answers_the_newest_first_until_the_oldest_would_time_out(
+    monkeypatch, is_replica, age_s, expected_order
+):
+    async def answer_requests():
+        queue, order = request_queue.RequestQueue(lambda: is_replica), []
+        for name in "abc":
+            queue.add_callback(None, partial(order.append, name))
+        monkeypatch.setattr(request_queue, "monotonic", lambda: age_s)
+        while queue.waiting_count:
+            await asyncio.sleep(0)
+        return "".join(order)
+
+    monkeypatch.setattr(request_queue, "monotonic", lambda: 0.0)
+    assert asyncio.run(answer_requests()) == expected_order
 
 
 def test_request_waits_for_a_pacer_only_until_its_maximum_delay(api):

@@ -79,17 +79,14 @@ class HandshakeQueue:
         self.client_count += 1
 
     def take_client(self) -> AcceptedClient | None:
-        """Return a client of the next host, or None after MAX_DISCARDED_COUNT that have left.
-
-        It is usually from the newer half, since the older ones are about to time out.
-        """
+        """Return a random client of the next host, or None after MAX_DISCARDED_COUNT have left."""
         for _ in range(min(self.client_count, MAX_DISCARDED_COUNT)):
             takes_feed = self._feeds and (self._is_feed_turn or not self._others)
             clients_by_host = self._feeds if takes_feed else self._others
             host, clients = next(iter(clients_by_host.items()))
             has_oldest_left = not clients[0].is_established()
             takes_oldest = has_oldest_left or random() < OLDEST_FRACTION
-            index = 0 if takes_oldest else randrange(len(clients) // 2, len(clients))
+            index = 0 if takes_oldest else randrange(len(clients))
             client = clients[index]
             del clients[index]
             self.client_count -= 1

@@ -9,6 +9,7 @@ import asyncio
 import resource
 from collections import Counter, OrderedDict, deque
 from dataclasses import dataclass, field
+from functools import partial
 from heapq import nlargest
 from math import ceil, inf
 from operator import attrgetter
@@ -17,8 +18,9 @@ from typing import Protocol
 
 from msgspec import Struct
 
+from splitcast.http.handshake_policy import HandshakePolicy
 from splitcast.http.request_queue import RequestQueue
-from splitcast.http.send_window import SendWindow
+from splitcast.http.send_window import SendWindow, has_send_limit
 from splitcast.http.server_table import ServerTable
 from splitcast.system.clocks import read_monotonic
 
@@ -30,7 +32,7 @@ UNADMITTED_FRACTION = 1 / 8
 MIN_IDLE_S = 20.0  # longer than the interval between a stream's heartbeats
 IDLE_SEARCH_PERIOD_S = 1.0
 SMALL_TRANSFER_BYTES = 4096  # a request head; aborting it would free nothing
-CLOSE_BATCH_SIZE = 128  # in one loop iteration; closing costs as much as a request
+CLOSE_BATCH_SIZE = 32  # in one loop iteration; closing costs as much as a request
 EVICTION_FRACTION = 1 / 64  # evicting in batches amortizes the sort
 
 
@@ -90,7 +92,8 @@ class ConnectionLimiter:
     """Aborts connections to stay within ApiLimits. Idle connections have no timer."""
 
     def __init__(self, limits: ApiLimits, counters: ApiCounters, table: ServerTable) -> None:
-        self.requests = RequestQueue()
+        self.requests = RequestQueue(partial(has_send_limit, table))
+        self.handshakes = HandshakePolicy(self.requests)
         self.window = SendWindow(table, self.requests)
         self._limits = limits
         self._counters, self.table = counters, table
@@ -159,6 +162,9 @@ class ConnectionLimiter:
         if not self._ended_transports:
             asyncio.get_running_loop().call_soon(self._close_transports)
         self._ended_transports.append(transport)
+
+    def count_live_connections(self) -> int:
+        return self._counters.open_connections - len(self._ended_transports)
 
     def _close_transports(self) -> None:
         for _ in range(min(len(self._ended_transports), CLOSE_BATCH_SIZE)):

@@ -17,6 +17,7 @@ from collections.abc import Callable
 from math import inf
 from time import monotonic
 
+from splitcast.http.handshake_policy import NORMAL, THROTTLED
 from splitcast.http.handshake_queue import (
     AcceptedClient,
     HandshakeQueue,
@@ -25,11 +26,10 @@ from splitcast.http.handshake_queue import (
     read_input_age_s,
 )
 from splitcast.http.limits import ApiCounters, ConnectionLimiter, reserve_descriptors
-from splitcast.http.request_queue import SLICE_S
 from splitcast.http.server_table import ServerTable
 
 LISTEN_BACKLOG = 4096
-ACCEPT_BATCH_SIZE, TLS_ACCEPT_BATCH_SIZE = 128, 512  # a TLS client is only queued
+ACCEPT_BATCH_SIZE = 128  # without TLS
 # The kernel's queue is in the order of arrival. If clients have waited there for MAX_ACCEPT_DELAY_S
 # throughout LATE_ACCEPT_PERIOD_S, they come faster than they can be accepted, and soon all would
 # have left by then. A short backlog keeps them fresh, and the kernel drops the excess at no cost.
@@ -40,14 +40,7 @@ ACCEPT_RETRY_DELAY_S = 1.0
 # Linux doubles this size. Setting it disables autotuning, under which the kernel buffers several
 # megabytes for each client that does not read.
 SOCKET_BUFFER_BYTES = 64 * 1024
-HANDSHAKE_BATCH_SIZE = 8  # in each loop iteration; it takes about as long as SLICE_S of requests
-# A client that times out before its handshake comes again, and each attempt costs as much as a
-# request. While this many wait, requests therefore get only a short slice of each iteration.
-MIN_STORM_CLIENT_COUNT, STORM_SLICE_S = 256, 0.0005
-# Once requests wait for this long, further clients would only make all of them time out.
-MAX_REQUEST_DELAY_S = 1.25
-MAX_TIMEOUT_COUNT = 100  # each timeout of a queued request throttles one batch, up to this many
-THROTTLED_PERIOD_S, FULL_UPLINK_PERIOD_S = 0.005, 0.025  # between two handshakes
+FULL_UPLINK_PERIOD_S = 0.025  # between two batches of handshakes
 # By which a process may have more connections than the one with the fewest.
 MAX_EXCESS_COUNT, MAX_EXCESS_FRACTION = 2, 1 / 32
 DEFERRAL_S, MAX_DEFERRAL_S = 0.001, 0.05
@@ -93,7 +86,7 @@ class Listener:
         self._create_protocol = create_protocol
         self._limiter, self._counters, self._table = limiter, counters, table
         self._is_tls = is_tls
-        self._batch_size = TLS_ACCEPT_BATCH_SIZE if is_tls else ACCEPT_BATCH_SIZE
+        self._batch_size = NORMAL.accept_count if is_tls else ACCEPT_BATCH_SIZE
         self._late_since = inf  # since when every accepted batch has waited in the kernel
         self._has_short_backlog = False
         self._handshakes = HandshakeQueue()
@@ -227,26 +220,24 @@ class Listener:
         return True
 
     def _start_handshakes(self) -> None:
-        """Start one batch in each iteration, or few if this process has no use for more clients."""
-        requests = self._limiter.requests
-        timeout_count = min(requests.timeout_count, requests.waiting_count, MAX_TIMEOUT_COUNT)
-        requests.timeout_count = max(timeout_count - 1, 0)
-        is_throttled = (
-            timeout_count > 0
-            or self._limiter.window.is_reserve_full
-            or requests.get_delay_s() > MAX_REQUEST_DELAY_S
-            or self._counters.open_connections >= self._limiter.max_connections  # one is evicted
+        """Start one batch, and run again in a later iteration while clients wait."""
+        limiter, queue, window = self._limiter, self._handshakes, self._limiter.window
+        shares = limiter.handshakes.select_shares(
+            queue.client_count, limiter.count_live_connections()
         )
-        for _ in range(1 if is_throttled else HANDSHAKE_BATCH_SIZE):
-            if client := self._handshakes.take_client():
+        if window.is_reserve_full:
+            shares = THROTTLED._replace(period_s=FULL_UPLINK_PERIOD_S)
+        elif self._counters.open_connections >= limiter.max_connections:  # each evicts another
+            shares = THROTTLED
+        for _ in range(shares.handshake_count):
+            if client := queue.take_client():
                 self._start_connection(client)
-        is_storm = self._handshakes.client_count >= MIN_STORM_CLIENT_COUNT and not is_throttled
-        requests.slice_s = STORM_SLICE_S if is_storm else SLICE_S
-        if self._handshakes.client_count:
-            period_s = (
-                FULL_UPLINK_PERIOD_S if self._limiter.window.is_reserve_full else THROTTLED_PERIOD_S
-            )
-            self._loop.call_later(period_s if is_throttled else 0, self._start_handshakes)
+        if queue.client_count:
+            self._loop.call_later(shares.period_s, self._start_handshakes)
+        else:
+            shares = NORMAL
+            limiter.handshakes.end_storm()
+        self._batch_size, limiter.requests.slice_s = shares.accept_count, shares.slice_s
         self._share_pending_count()
 
     def _start_connection(self, client: AcceptedClient) -> None:

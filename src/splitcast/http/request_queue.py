@@ -17,6 +17,12 @@ UNTIMED_REQUEST_COUNT = 32  # amortizes the callback that detects the next itera
 SLICE_S = 0.004  # of CPU time
 UNQUEUED_SLICE_COUNT = 4  # queuing adds to a request's cost, so a short burst does without
 MAX_URGENT_COUNT = 64  # requests in one iteration that may skip the queue
+MAX_WALL_FACTOR = 4  # of a slice, in a process that has only a small share of a CPU
+# The client of a replica repeats a request at another one after 0.25 s, and keeps its connection.
+# In the order of arrival, a longer queue would answer only such requests, and so never end. While
+# the oldest has an age in this range, a replica therefore answers the newest first.
+NEWEST_FIRST_AGES_S = 0.1, 1.0
+MEAN_DELAY_WEIGHT = 1 / 256  # of each answer
 MIN_PAUSE_S = 0.001  # the resolution of uvloop's timers
 
 
@@ -32,10 +38,11 @@ class Pacer(Protocol):
 class CpuBudget:
     """An amount of this thread's CPU time, from its creation on."""
 
-    __slots__ = ("_cpu_deadline", "_wall_deadline")
+    __slots__ = ("_cpu_deadline", "_end_time", "_wall_deadline")
 
     def __init__(self, cpu_s: float) -> None:
         self._cpu_deadline, self._wall_deadline = thread_time() + cpu_s, monotonic() + cpu_s
+        self._end_time = monotonic() + MAX_WALL_FACTOR * max(cpu_s, SLICE_S)
 
     def is_spent(self) -> bool:
         """It rarely reads the CPU time, which takes a system call."""
@@ -43,7 +50,7 @@ class CpuBudget:
             return False
         remaining_s = self._cpu_deadline - thread_time()
         self._wall_deadline = now + remaining_s
-        return remaining_s <= 0
+        return remaining_s <= 0 or now >= self._end_time
 
 
 class RequestQueue:
@@ -52,20 +59,24 @@ class RequestQueue:
     __slots__ = (
         "_budget",
         "_callbacks_by_token",
+        "_mean_delay_s",
         "_next_slice",
         "_pacers",
         "_request_count",
         "_urgent_count",
         "is_active",
+        "is_replica",
         "slice_s",
         "timeout_count",
         "waiting_count",
     )
 
-    def __init__(self) -> None:
+    def __init__(self, is_replica: Callable[[], bool]) -> None:
+        self.is_replica = is_replica
+        self._mean_delay_s = 0.0  # of a replica's answers
         self.is_active = False  # a request must then be queued, unless it is urgent
         self.slice_s, self.waiting_count = SLICE_S, 0
-        self.timeout_count = 0  # of clients that have left the queue; the listener reduces it
+        self.timeout_count = 0  # of clients that have left the queue; `HandshakePolicy` reduces it
         # Each callback has the time of its arrival. No deque is empty.
         self._callbacks_by_token: dict[Hashable, deque[tuple[float, Callable[[], object]]]] = {}
         self._pacers: list[Pacer] = []
@@ -77,7 +88,7 @@ class RequestQueue:
         """Call it after answering a request that was not queued."""
         self._request_count += 1
         if self._request_count == UNTIMED_REQUEST_COUNT:
-            self._budget = CpuBudget(UNQUEUED_SLICE_COUNT * self.slice_s)
+            self._budget = CpuBudget(UNQUEUED_SLICE_COUNT * min(self.slice_s, SLICE_S))
             asyncio.get_running_loop().call_soon(self._reset_request_count)
         elif self._request_count > UNTIMED_REQUEST_COUNT and self._budget.is_spent():
             self.is_active = True
@@ -111,7 +122,12 @@ class RequestQueue:
         self._schedule_slice()
 
     def get_delay_s(self) -> float:
-        """Return for how long the oldest request has been queued."""
+        """Return how long requests wait. At a replica, a few wait much longer than the mean."""
+        age_s = self._get_oldest_age_s()
+        is_reordered = self.is_replica() and age_s < 1.1 * NEWEST_FIRST_AGES_S[1]
+        return min(age_s, self._mean_delay_s) if is_reordered else age_s
+
+    def _get_oldest_age_s(self) -> float:
         now = monotonic()
         return now - min((each[0][0] for each in self._callbacks_by_token.values()), default=now)
 
@@ -129,15 +145,29 @@ class RequestQueue:
         pause_s = 0.0
         for pacer in self._pacers:
             if (pacer_pause_s := pacer.get_pause_s()) > 0:
-                pause_s = max(pause_s, min(pacer_pause_s, pacer.max_delay_s - self.get_delay_s()))
+                remaining_s = pacer.max_delay_s - self._get_oldest_age_s()
+                pause_s = max(pause_s, min(pacer_pause_s, remaining_s))
         return pause_s
 
     def _run_slice(self) -> None:
         queues, budget, pause_s = self._callbacks_by_token, CpuBudget(self.slice_s), 0.0
+        now, is_replica, (min_age_s, max_age_s) = (
+            monotonic(),
+            self.is_replica(),
+            NEWEST_FIRST_AGES_S,
+        )
         try:
             while queues and not (self._pacers and (pause_s := self._get_pause_s())):
                 callbacks = queues.pop(token := next(iter(queues)))
-                _, callback = callbacks.popleft()
+                if is_replica:
+                    takes_newest = min_age_s < now - callbacks[0][0] < max_age_s
+                    arrival_time, callback = (
+                        callbacks.pop() if takes_newest else callbacks.popleft()
+                    )
+                    error_s = now - arrival_time - self._mean_delay_s
+                    self._mean_delay_s += MEAN_DELAY_WEIGHT * error_s
+                else:
+                    _, callback = callbacks.popleft()
                 if callbacks:
                     queues[token] = callbacks
                 self.waiting_count -= 1

@@ -46,6 +46,11 @@ def set_send_limit(
     cells[2], cells[1], cells[0] = monotonic(), window_bytes, byte_limit
 
 
+def has_send_limit(table: ServerTable) -> bool:
+    """Return whether `table` is a replica's."""
+    return table.send_limit[1] > 0
+
+
 class SendWindow:
     """One process's part. It is the `Pacer` of `requests` while it is full."""
 

@@ -15,6 +15,7 @@ from splitcast.http.request_queue import MIN_CONNECTION_COUNT
 from splitcast.http.tls import ServerContexts
 from splitcast.server.connection import HttpConnection
 from splitcast.server.router import Router
+from splitcast.system.clocks import read_monotonic
 
 # A MemoryBIO never shrinks, so data passes through it in slices of this size.
 _SLICE_BYTES = 4096
@@ -32,6 +33,7 @@ class HttpsConnection(HttpConnection):
     __slots__ = (
         "_contexts",
         "_handshake_bytes",
+        "_handshake_time",
         "_has_client_hello",
         "_is_session_closed",
         "_output",
@@ -47,6 +49,7 @@ class HttpsConnection(HttpConnection):
         super().__init__(router, limiter)
         self._contexts = contexts
         self._handshake_bytes: int | None = 0  # None once the handshake is complete
+        self._handshake_time = 0.0  # of its end, until the first request
         self._has_client_hello = False
         self._is_session_closed = False  # by the client's close_notify or by a protocol error
 
@@ -109,6 +112,9 @@ class HttpsConnection(HttpConnection):
                 ):
                     self._finish_write(response[sent_bytes:])
                 return
+            if self._handshake_time:
+                self._limiter.handshakes.count_first_request(now - self._handshake_time)
+                self._handshake_time = 0.0
             self._receive_plaintext(plaintext)
         if self._output.pending and not self._transport.is_closing():
             self._write_records(self._output.read())
@@ -136,6 +142,8 @@ class HttpsConnection(HttpConnection):
         self._read_plaintext: Callable[[int], bytes] = session.read
         self._write_plaintext: Callable[[bytes], int] = session.write
         self._limiter.finish_transfer(self)
+        self._limiter.handshakes.count_handshake()
+        self._handshake_time = read_monotonic()
 
     def _start_session(self, client_hello: bytes) -> None:
         """Nothing has been sent yet, so a failed handshake can restart with the next context."""
