@@ -2,6 +2,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from splitcast.http import handshake_policy
 from splitcast.http.handshake_policy import FIRST_WAVE, NORMAL, STORM, THROTTLED, HandshakePolicy
 
 
@@ -25,7 +26,7 @@ def test_requests_give_way_to_clients_that_each_need_their_connection(requests):
     policy = connect_clients(requests, 2000 * [0.001])
     requests.waiting_count, requests.delay_s = 1000, 1.0
     assert policy.select_shares(5000, 5000) == STORM
-    assert policy.select_shares(100, 5000) == THROTTLED
+    assert policy.select_shares(10, 5000) == STORM
     requests.delay_s = 1.5
     assert policy.select_shares(5000, 5000) == THROTTLED
     requests.delay_s = 0.0
@@ -47,3 +48,12 @@ def test_each_timeout_of_a_queued_request_throttles_one_iteration(requests):
     policy = HandshakePolicy(requests)
     requests.timeout_count, requests.waiting_count = 3, 50
     assert [policy.select_shares(10, 100) for _ in range(4)] == 3 * [THROTTLED] + [NORMAL]
+
+
+def test_recovery_lasts_while_many_clients_wait_and_has_a_limit(requests, monkeypatch):
+    policy, states = HandshakePolicy(requests), []
+    for now, client_count in [(0, 10), (1, 5000), (10, 5000), (30, 5000), (31, 0), (32, 5000)]:
+        monkeypatch.setattr(handshake_policy, "monotonic", lambda now=now: now)
+        policy.select_shares(client_count, 100) if client_count else policy.end_storm()
+        states.append(policy.is_recovering())
+    assert states == [False, True, True, False, False, True]

@@ -5,11 +5,14 @@ with one connection fails until it has its handshake, and repeats the attempt af
 many of those wait, requests therefore give way to them. journal/reconnect-storms.md has the runs.
 """
 
+from math import inf
+from time import monotonic
 from typing import NamedTuple
 
 from splitcast.http.request_queue import SLICE_S, RequestQueue
 
 MIN_STORM_CLIENT_COUNT = 256  # that wait for a handshake
+MAX_RECOVERY_S = 20.0  # clients that still wait after this long exceed the capacity
 # Of the oldest queued request. Beyond it, further clients would only make all of them time out.
 # The clients of replicas repeat a request at another one after 0.25 s, so they get the first.
 MAX_DELAY_S, MAX_STORM_DELAY_S = 0.04, 1.25
@@ -39,6 +42,7 @@ class HandshakePolicy:
         self._requests = requests
         self._prompt_fraction = 0.0  # of the recent handshakes
         self._is_sampling = False
+        self._start_time = inf  # since when many clients have been waiting
 
     def count_handshake(self) -> None:
         if self._is_sampling:
@@ -57,13 +61,17 @@ class HandshakePolicy:
         delay_s, has_many = requests.get_delay_s(), client_count >= MIN_STORM_CLIENT_COUNT
         # While requests wait here, a pool has a request ready for each new connection too.
         self._is_sampling = has_many and not requests.waiting_count
-        is_storm = (
-            has_many and self._prompt_fraction > MIN_PROMPT_FRACTION and not requests.is_replica()
-        )
+        if has_many:
+            self._start_time = min(self._start_time, monotonic())
+        is_storm = self._prompt_fraction > MIN_PROMPT_FRACTION and not requests.is_replica()
         if timeout_count or delay_s > (MAX_STORM_DELAY_S if is_storm else MAX_DELAY_S):
             return THROTTLED
         return STORM if is_storm else FIRST_WAVE if client_count > connection_count else NORMAL
 
+    def is_recovering(self) -> bool:
+        """Return whether a pause of the loop would prolong a wave of reconnecting clients."""
+        return 0 <= monotonic() - self._start_time < MAX_RECOVERY_S
+
     def end_storm(self) -> None:
         """Call it when no client awaits a handshake."""
-        self._prompt_fraction, self._is_sampling = 0.0, False
+        self._prompt_fraction, self._is_sampling, self._start_time = 0.0, False, inf
