@@ -23,20 +23,22 @@ class Machine:
     """Equal sites on CPU_COUNT cores, whose state is updated ten times a second."""
 
     def __init__(self):
-        self.state, self.now = PollState(), 100.0
+        self.state, self.now, self.idle_s = PollState(), 100.0, 500.0
 
-    def run_phase(self, duration_s, server_cores, wait_share, other_rows=()):
+    def run_phase(self, duration_s, server_cores, wait_share, other_rows=(), idle_cores=0):
         """Return the period after each update. A function for a value gets the present period."""
         periods_s = []
         for _ in range(round(10 * duration_s)):
-            self.now += 0.1
+            self.now, self.idle_s = self.now + 0.1, self.idle_s + 0.1 * idle_cores
             cores, wait = (
                 value(self.state.period_s) if callable(value) else value
                 for value in (server_cores, wait_share)
             )
             rows = [(self.now, cores / SITE_COUNT, 200 * cores, 0.01, wait)] * SITE_COUNT
             rows += [(self.now - age_s, *row) for age_s, *row in other_rows]
-            self.state = update_poll_state(self.state, np.array(rows), CPU_COUNT, self.now)
+            self.state = update_poll_state(
+                self.state, np.array(rows), CPU_COUNT, self.idle_s, self.now
+            )
             periods_s.append(self.state.period_s)
         return periods_s
 
@@ -88,17 +90,32 @@ def test_servers_that_use_little_do_not_pause_for_other_programs(machine):
     assert max(machine.run_phase(60, 0.3, 2.0)) == 0
 
 
+def test_servers_do_not_pause_while_cpus_are_idle(machine):
+    assert machine.run_phase(3, 1.8, 1.0)[-1] > 0.03
+    assert max(machine.run_phase(30, 1.2, 0.6, idle_cores=0.5)[30:]) == 0
+
+
+def test_updates_give_way_before_the_latency(machine):
+    assert max(machine.run_phase(60, 1.4, 0.4)) == BURST_PERIOD_S
+
+
 def test_one_large_worker_counts_among_many_small_ones(machine):
-    assert machine.run_phase(3, 1.5, 0.1, [(0, 0, 0, 0.5, 0.9)])[-1] > BURST_PERIOD_S
+    assert machine.run_phase(3, 1.5, 0.1, [(0, 0, 0, 0.5, 1.0)])[-1] > BURST_PERIOD_S
 
 
 def test_rows_of_ended_or_paused_processes_are_ignored(machine):
     assert max(machine.run_phase(10, 0.8, 0.05, [(3, 1, 0, 1, 9), (-60, 1, 0, 1, 9)])) == 0
 
 
+def exchange_sample(table, sample):
+    table.write_sample(sample)
+    return table.update_state(sample.time)
+
+
 @pytest.fixture
 def table_directory(tmp_path, monkeypatch):
     monkeypatch.setattr(cpu_table, "SHARED_MEMORY_DIRECTORY", tmp_path)
+    monkeypatch.setattr(cpu_table, "read_idle_s", lambda _: 0.0)
     return tmp_path
 
 
@@ -108,25 +125,27 @@ from pathlib import Path
 from splitcast.http import cpu_table
 cpu_table.SHARED_MEMORY_DIRECTORY = Path({str(table_directory)!r})
 table = cpu_table.CpuTable({{0}})
-table.exchange_sample(cpu_table.CpuSample(100.0, 0.0, 100, 0.01, 1.0))
+table.write_sample(cpu_table.CpuSample(100.0, 0.0, 100, 0.01, 1.0))
 print(flush=True)
 input()
 """
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     with subprocess.Popen([sys.executable, "-c", script], **pipes) as process:
         process.stdout.readline()
-        flooded_sample = CpuSample(100.5, 0.9, 100, 0.0, 0.0)
-        assert CpuTable({0}).exchange_sample(flooded_sample).period_s > 0
-        assert CpuTable({1}).exchange_sample(flooded_sample).period_s == 0
+        for cpu, has_period in [(0, True), (1, False)]:
+            table = CpuTable({cpu})
+            exchange_sample(table, CpuSample(100.0, 0.9, 100, 0.0, 0.0))
+            state = exchange_sample(table, CpuSample(100.5, 0.9, 100, 0.0, 0.0))
+            assert (state.period_s > 0) == has_period
         process.communicate(b"\n")
 
 
 def test_delayed_sample_does_not_reset_the_period(table_directory):
     table = CpuTable({0})
-    table.exchange_sample(CpuSample(100.0, 0.9, 100, 0.01, 1.0))
-    state = table.exchange_sample(CpuSample(101.0, 0.9, 100, 0.01, 1.0))
+    exchange_sample(table, CpuSample(100.0, 0.9, 100, 0.01, 1.0))
+    state = exchange_sample(table, CpuSample(101.0, 0.9, 100, 0.01, 1.0))
     assert state.period_s > 0
-    assert table.exchange_sample(CpuSample(100.5, 0.9, 100, 0.01, 1.0)) == state
+    assert exchange_sample(table, CpuSample(100.5, 0.9, 100, 0.01, 1.0)) == state
 
 
 def test_link_in_place_of_the_table_is_not_followed(table_directory):
@@ -136,6 +155,6 @@ def test_link_in_place_of_the_table_is_not_followed(table_directory):
     target.touch()
     os.symlink(target, path)
     table = CpuTable({0})
-    table.exchange_sample(CpuSample(100.0, 0.9, 100, 0.01, 1.0))
-    assert table.exchange_sample(CpuSample(100.5, 0.9, 100, 0.01, 1.0)).period_s > 0
+    exchange_sample(table, CpuSample(100.0, 0.9, 100, 0.01, 1.0))
+    assert exchange_sample(table, CpuSample(100.5, 0.9, 100, 0.01, 1.0)).period_s > 0
     assert target.stat().st_size == 0

@@ -2,9 +2,9 @@ import time
 
 import pytest
 
-from splitcast.http.poll_control import PollState
+from splitcast.http.poll_control import MAX_PERIOD_S, PollState
 from splitcast.server import poll_pacer
-from splitcast.server.poll_pacer import MAX_REQUEST_DELAY_S, PollPacer
+from splitcast.server.poll_pacer import MAX_REQUEST_DELAY_S, SHORT_PAUSE_S, PollPacer
 from tests.http.test_request_queue import call_on_loop
 from tests.support.api import encode_request
 from tests.support.cluster import wait_until
@@ -14,10 +14,12 @@ class FixedTable:
     def __init__(self):
         self.period_s, self.error = 0.0, None
 
-    def exchange_sample(self, sample):
+    def write_sample(self, sample):
         if self.error:
             raise self.error
-        return PollState(sample.time, self.period_s)
+
+    def update_state(self, now):
+        return PollState(now, self.period_s)
 
 
 @pytest.fixture
@@ -44,9 +46,9 @@ def pauses_s(monkeypatch):
     return pauses_s
 
 
-def start_pacer(api):
+def start_pacer(api, **options):
     pacers = []
-    call_on_loop(api, lambda: pacers.append(PollPacer(api.server)))
+    call_on_loop(api, lambda: pacers.append(PollPacer(api.server, **options)))
     api.server.router.stalls.on_tick = pacers[0].update_period
     return pacers[0]
 
@@ -89,16 +91,15 @@ def test_long_iteration_lengthens_the_pause_up_to_its_limit(api, table, pauses_s
         while time.thread_time() < deadline:
             pass
 
-    pacer, table.period_s = start_pacer(api), 0.02
-    pacer.max_pause_s = 0.15
-    for cpu_s, min_pause_s in [(0.012, 0.06), (0.05, 0.15)]:
+    _, table.period_s = start_pacer(api), 0.02
+    for cpu_s, min_pause_s in [(0.012, 0.06), (0.06, MAX_PERIOD_S)]:
         pauses_s.clear()
         wait_until(
             lambda cpu_s=cpu_s, min_pause_s=min_pause_s: (
                 call_on_loop(api, compute_for, cpu_s) or max(pauses_s, default=0) >= min_pause_s
             )
         )
-    assert max(pauses_s) == 0.15
+    assert max(pauses_s) == MAX_PERIOD_S
 
 
 def test_server_does_not_pause_while_requests_near_their_timeout(api, table, pauses_s, monkeypatch):
@@ -108,3 +109,14 @@ def test_server_does_not_pause_while_requests_near_their_timeout(api, table, pau
     call_on_loop(api, setattr, queue, "waiting_count", 1)
     assert has_stopped_pausing(pauses_s)
     assert pacer._is_pacing
+
+
+@pytest.mark.parametrize("cause", ["leases", "handshakes"])
+def test_pause_is_short_while_leases_or_handshakes_depend_on_it(
+    api, table, pauses_s, monkeypatch, cause
+):
+    monkeypatch.setattr(poll_pacer, "MIN_REPLICATING_SHARE", 0)
+    monkeypatch.setattr(api.server, "count_pending_clients", lambda: cause == "handshakes")
+    _, table.period_s = start_pacer(api, is_replicating=lambda: cause == "leases"), MAX_PERIOD_S
+    send_requests_until(api, lambda: pauses_s)
+    assert set(pauses_s) == {SHORT_PAUSE_S}

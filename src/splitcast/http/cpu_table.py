@@ -18,8 +18,9 @@ import numpy as np
 
 from splitcast.http.poll_control import MAX_SAMPLE_AGE_S, CpuSample, PollState, update_poll_state
 from splitcast.system.memory_file import SHARED_MEMORY_DIRECTORY, create_memory_file
+from splitcast.system.process_state import read_idle_s
 
-LAYOUT_VERSION = 2
+LAYOUT_VERSION = 3
 MIN_UPDATE_PERIOD_S = 0.1
 MAX_ROW_COUNT = 16384
 _STATE = struct.Struct(f"{len(PollState._fields)}d")
@@ -40,15 +41,17 @@ class CpuTable:
                 fcntl.lockf(self._descriptor, lock_type, _SAMPLE.size, self._offset)
                 break
 
-    def exchange_sample(self, sample: CpuSample) -> PollState:
-        """Store `sample`, and return the state at its time."""
+    def write_sample(self, sample: CpuSample) -> None:
         os.pwrite(self._descriptor, _SAMPLE.pack(*sample), self._offset)
+
+    def update_state(self, now: float) -> PollState:
+        """Return the state at the time of the sample that this process has just written."""
         state = PollState(*_STATE.unpack(os.pread(self._descriptor, _STATE.size, 0)))
         # The state is newer than the sample if this process has waited for a CPU in between.
-        if not -MAX_SAMPLE_AGE_S < sample.time - state.time < MIN_UPDATE_PERIOD_S:
+        if not -MAX_SAMPLE_AGE_S < now - state.time < MIN_UPDATE_PERIOD_S:
             data = os.pread(self._descriptor, MAX_ROW_COUNT * _SAMPLE.size, _STATE.size)
-            samples = np.frombuffer(data).reshape(-1, len(sample))
-            state = update_poll_state(state, samples, len(self.cpus), sample.time)
+            samples = np.frombuffer(data).reshape(-1, len(CpuSample._fields))
+            state = update_poll_state(state, samples, len(self.cpus), read_idle_s(self.cpus), now)
             os.pwrite(self._descriptor, _STATE.pack(*state), 0)
         return state
 

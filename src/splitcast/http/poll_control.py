@@ -14,25 +14,28 @@ import numpy as np
 
 from splitcast.schema.arrays import Floats
 
-# The share of its time for which a step thread may wait for a CPU. A worker sheds updates from
-# about half of it on, and its neighbors' inputs expire at three times as much.
-TARGET_WAIT_SHARE = 0.25
-# Of the CPUs. Other programs may starve the workers too, and pausing would give those the time.
-MIN_SERVER_SHARE = 0.2
+# Shares of its time for which a step thread waits for a CPU. A worker sheds updates from about half
+# of the target on, and its neighbors' inputs begin to expire above the critical share.
+TARGET_WAIT_SHARE, CRITICAL_WAIT_SHARE = 0.25, 0.45
+# Of the CPUs. A pause gains nothing if that much is idle, or if the servers use that little: the
+# workers then wait for each other, or for other programs.
+MAX_IDLE_SHARE, MIN_SERVER_SHARE = 0.12, 0.3
+IDLE_TIME_CONSTANT_S = 0.5
 MIN_PERIOD_S, MAX_PERIOD_S = 0.001, 0.2
 CHANGE_RATE = 2.5  # of the period's logarithm, per second
+OVERLOAD_DECREASE_FACTOR = 0.2
 # The workers' waits show a change a second late. Beyond this period, which usually suffices, it
 # therefore rises slowly.
 LONG_PERIOD_S, LONG_INCREASE_RATE = 0.04, 0.2
 MAX_SAMPLE_AGE_S = 2.5
 MAX_UPDATE_STEP_S = 0.5
-# An interval's posts also delay the workers, for a few seconds. The period then stays within the
-# latency of the service level, on a reserve that the other seconds earn. A flood differs from such
-# a burst by both its rate of requests and its share of the CPUs.
-USUAL_FACTOR, USUAL_TIME_CONSTANT_S = 1.25, 3.0
-MIN_FLOOD_SHARE = 0.55
+# This period keeps the latency of the service level. It is exceeded only at the critical wait, and
+# not in the few seconds of an interval's posts, which a reserve covers. A flood differs from such a
+# burst by both its rate of requests and its share of the CPUs.
 BURST_PERIOD_S = 0.004
 MAX_RESERVE_S, RESERVE_GROWTH = 8.0, 0.25
+USUAL_FACTOR, USUAL_TIME_CONSTANT_S = 1.25, 3.0
+MIN_FLOOD_SHARE = 0.55
 
 
 class CpuSample(NamedTuple):
@@ -50,36 +53,46 @@ class PollState(NamedTuple):
     period_s: float = 0.0  # at 0, each request wakes its server
     usual_response_rate: float = 0.0  # of all servers, while the workers do not wait
     reserve_s: float = MAX_RESERVE_S
+    idle_s: float = 0.0  # of all CPUs, since the machine's start
+    idle_share: float = 0.0  # its recent rate per CPU
 
 
-def update_poll_state(state: PollState, samples: Floats, cpu_count: int, now: float) -> PollState:
+def update_poll_state(
+    state: PollState, samples: Floats, cpu_count: int, idle_s: float, now: float
+) -> PollState:
     """`samples` has the fields of one `CpuSample` in each row."""
-    if not 0 <= now - state.time <= MAX_SAMPLE_AGE_S:
-        state = PollState(now)
-    _, period_s, usual_rate, reserve_s = state
-    elapsed_s = min(now - state.time, MAX_UPDATE_STEP_S)
+    if not 0 < (age_s := now - state.time) <= MAX_SAMPLE_AGE_S:
+        return PollState(now, idle_s=idle_s)
+    _, period_s, usual_rate, reserve_s, previous_idle_s, idle_share = state
+    elapsed_s = min(age_s, MAX_UPDATE_STEP_S)
+    idle_error = (idle_s - previous_idle_s) / (age_s * cpu_count) - idle_share
+    idle_share += idle_error * elapsed_s / IDLE_TIME_CONSTANT_S
     samples = samples[np.abs(now - samples[:, 0]) <= MAX_SAMPLE_AGE_S]
-    server_cores, response_rate = samples[:, 1:3].sum(axis=0).tolist()
-    slack = 1 - _compute_wait_share(samples[:, 3], samples[:, 4]) / TARGET_WAIT_SHARE
-    slack = min(max(slack, -2, 3 * (1 - server_cores / (MIN_SERVER_SHARE * cpu_count))), 1)
+    server_share, response_rate = float(samples[:, 1].sum() / cpu_count), float(samples[:, 2].sum())
+    wait_share = _compute_wait_share(samples[:, 3], samples[:, 4])
     is_usual_rate = response_rate <= USUAL_FACTOR * usual_rate
-    if slack >= 0:
+    slack = max(1 - wait_share / TARGET_WAIT_SHARE, -2)
+    surplus = max(idle_share / MAX_IDLE_SHARE - 1, 3 * (1 - server_share / MIN_SERVER_SHARE))
+    if slack >= 0 or surplus >= 0:
         # While the overload lasts, a quick decrease would overshoot and starve the workers again.
-        period_s *= exp(-CHANGE_RATE * (slack if is_usual_rate else slack**4) * elapsed_s)
+        decrease = max(slack, min(surplus, 1), 0)
+        decrease = decrease if is_usual_rate else OVERLOAD_DECREASE_FACTOR * decrease**2
+        period_s *= exp(-CHANGE_RATE * decrease * elapsed_s)
+        reserve_s = min(reserve_s + RESERVE_GROWTH * elapsed_s, MAX_RESERVE_S)
         if period_s <= BURST_PERIOD_S:
             usual_rate += (response_rate - usual_rate) * elapsed_s / USUAL_TIME_CONSTANT_S
-            reserve_s = min(reserve_s + RESERVE_GROWTH * elapsed_s, MAX_RESERVE_S)
     else:
-        is_flood = not is_usual_rate and server_cores > MIN_FLOOD_SHARE * cpu_count
-        is_burst = period_s <= BURST_PERIOD_S and reserve_s > 0 and not is_flood
+        is_critical = wait_share > CRITICAL_WAIT_SHARE
+        is_flood = not is_usual_rate and server_share > MIN_FLOOD_SHARE
+        is_overload = period_s > BURST_PERIOD_S or (is_critical and (is_flood or not reserve_s))
         period_s = min(
             max(period_s, 2 * MIN_PERIOD_S) * exp(CHANGE_RATE * slack**2 * elapsed_s),
             max(period_s, LONG_PERIOD_S) * exp(-LONG_INCREASE_RATE * slack * elapsed_s),
-            BURST_PERIOD_S if is_burst else MAX_PERIOD_S,
+            MAX_PERIOD_S if is_overload else BURST_PERIOD_S,
         )
-        reserve_s = max(reserve_s - elapsed_s, 0)
+        reserve_s = max(reserve_s - is_critical * elapsed_s, 0)
     period_s = period_s if period_s >= MIN_PERIOD_S else 0
-    return PollState(now, period_s, usual_rate, reserve_s)
+    return PollState(now, period_s, usual_rate, reserve_s, idle_s, idle_share)
 
 
 def _compute_wait_share(shares: Floats, wait_shares: Floats) -> float:

@@ -69,6 +69,10 @@ class ApiServer:
         self.router.stalls.run_tick()
         return self._listener
 
+    def count_pending_clients(self) -> int:
+        """Return how many accepted clients wait for their handshake."""
+        return self._listener.get_pending_count() if self._listener else 0
+
     def reload(self) -> None:
         """Apply the current tokens to all connections."""
         self.router.reload_configuration(self._build_verifier())

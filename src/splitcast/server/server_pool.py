@@ -16,7 +16,7 @@ from splitcast.http.server_table import MAX_SERVER_COUNT, ServerTable
 from splitcast.schema.status import SiteStatus
 from splitcast.server.api_server import ApiServer
 from splitcast.server.extra_server_process import ExtraServerProcess
-from splitcast.server.poll_pacer import MAX_REPLICATING_PAUSE_S, PollPacer
+from splitcast.server.poll_pacer import PollPacer
 from splitcast.server.server_count import (
     MAX_REPLICATING_CONNECTIONS,
     ServerCountPolicy,
@@ -61,7 +61,7 @@ class ServerPool:
         endpoints = [*worker_endpoints, *self._site_endpoints]
         self.api = ApiServer(site, endpoints, self._table, self._assign_bucket_rows)
         self.api.load_certificate()
-        self._pacer = PollPacer(self.api, site.get_worker_pid)
+        self._pacer = PollPacer(self.api, site.get_worker_pid, site.has_replicas)
         site.loader.load_certificate = self._load_certificate
         site.on_reconfigured, site.add_server_counts = self.reload_servers, self.add_server_counts
         max_count = server_count or min(len(os.sched_getaffinity(0)), MAX_SERVER_COUNT)
@@ -158,7 +158,6 @@ class ServerPool:
 
     def _run_tick(self) -> None:
         if self._site.has_replicas():
-            self._pacer.max_pause_s = MAX_REPLICATING_PAUSE_S
             self._site.source.limit_responses(self._table)
         self._pacer.update_period()
         self._check_servers()

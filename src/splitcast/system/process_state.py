@@ -3,6 +3,7 @@
 import os
 import time
 import weakref
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -17,6 +18,15 @@ def inspect_process(pid: int) -> tuple[set[bytes], float]:
             tick_count += int(fields[11]) + int(fields[12])
         return states, tick_count / os.sysconf("SC_CLK_TCK")
     return {b"R"}, 0.0
+
+
+def read_idle_s(cpus: Iterable[int]) -> float:
+    """Return for how long `cpus` have been idle in all, with or without a pending disk request."""
+    names, tick_count = {b"cpu%d" % cpu for cpu in cpus}, 0
+    for line in Path("/proc/stat").read_bytes().splitlines():
+        if (fields := line.split(maxsplit=6)) and fields[0] in names:
+            tick_count += int(fields[4]) + int(fields[5])
+    return tick_count / os.sysconf("SC_CLK_TCK")
 
 
 class SchedulerStatistics:
