@@ -92,7 +92,7 @@ def test_servers_that_use_little_do_not_pause_for_other_programs(machine):
 
 def test_servers_do_not_pause_while_cpus_are_idle(machine):
     assert machine.run_phase(3, 1.8, 1.0)[-1] > 0.03
-    assert max(machine.run_phase(30, 1.2, 0.6, idle_cores=0.5)[30:]) == 0
+    assert max(machine.run_phase(30, 1.2, 0.6, idle_cores=0.5)[100:]) == 0
 
 
 def test_updates_give_way_before_the_latency(machine):

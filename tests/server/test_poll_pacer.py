@@ -102,11 +102,16 @@ def test_long_iteration_lengthens_the_pause_up_to_its_limit(api, table, pauses_s
     assert max(pauses_s) == MAX_PERIOD_S
 
 
-def test_server_does_not_pause_while_requests_near_their_timeout(api, table, pauses_s, monkeypatch):
+@pytest.mark.parametrize("is_reconnecting", [False, True])
+def test_server_does_not_pause_while_clients_near_their_timeout(
+    api, table, pauses_s, monkeypatch, is_reconnecting
+):
     pacer, queue, table.period_s = start_pacer(api), api.server.limiter.requests, 0.1
     send_requests_until(api, lambda: pauses_s)
     monkeypatch.setattr(type(queue), "get_delay_s", lambda _: 2 * MAX_REQUEST_DELAY_S)
-    call_on_loop(api, setattr, queue, "waiting_count", 1)
+    policy = type(api.server.limiter.handshakes)
+    monkeypatch.setattr(policy, "is_recovering", lambda _: is_reconnecting)
+    call_on_loop(api, setattr, queue, "waiting_count", int(not is_reconnecting))
     assert has_stopped_pausing(pauses_s)
     assert pacer._is_pacing
 

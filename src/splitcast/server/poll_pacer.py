@@ -93,7 +93,8 @@ class PollPacer:
         period_count = is_limited * (cpu_time - start_cpu_time) / CPU_TIME_PER_PAUSE_S
         if period_count >= 1 or iteration_count >= ITERATIONS_PER_PAUSE:
             start_cpu_time, iteration_count = cpu_time, 0
-            if not (queue.waiting_count and queue.get_delay_s() > MAX_REQUEST_DELAY_S):
+            is_late = queue.waiting_count and queue.get_delay_s() > MAX_REQUEST_DELAY_S
+            if not (is_late or self._api.limiter.handshakes.is_recovering()):
                 is_short = self._is_replicating() or self._api.count_pending_clients()
                 max_pause_s = SHORT_PAUSE_S if is_short else MAX_PERIOD_S
                 time.sleep(min(max(period_count, 1) * self._period_s, max_pause_s))
