@@ -8,7 +8,11 @@ Found by the independent tester `scale`, a model. At 36,000 detectors, a new det
 
 **Fix.** [The history's queue](../history-queue.md) screens each block once for many posts, and pauses. `history_behind` reports it. The design note has the measurements.
 
-**Still open.** A reading that is over 15 minutes late waits for the backfill of the blocks before its own, which takes up to a minute at a hub. `test_late_reading_does_not_wait_for_a_backfill_of_the_other_blocks` is expected to fail. A whole interval of 36,000 detectors took about 4 s to reach the forecasts during a backfill, and 3 s without one, against a limit of 2 s. That depends on the processor, so it has no test.
+The queue then took the compared blocks first in, first out, so a reading that was over 15 minutes late waited up to a minute for the backfill of the blocks before its own.
+Now every second piece takes the block with the newest pending reading. The other pieces keep their order, so late readings cannot starve a backfill.
+The tests are `test_late_reading_does_not_wait_for_a_backfill_of_the_other_blocks` and `test_late_readings_do_not_starve_a_backfill` in tests/worker/test_history_queue.py. This part was not timed at a hub.
+
+**Still open.** Such a reading still waits until the backfill's chunks have been compared with the blocks. `test_late_reading_does_not_wait_for_the_comparison_of_a_backfill` is expected to fail. A whole interval of 36,000 detectors took about 4 s to reach the forecasts during a backfill, and 3 s without one, against a limit of 2 s. That depends on the processor, so it has no test.
 
 **Cost.** A backfill reaches the forecasts later than its reply.
 

@@ -437,7 +437,6 @@ def test_start_after_a_change_of_detectors_has_the_others_of_their_block(store, 
     assert history.get_block("a").is_loaded
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WK21: a lane is first in, first out")
 def test_late_reading_does_not_wait_for_a_backfill_of_the_other_blocks(store):
     site = Site(store, is_started=False)
     site.loader = site.start_loader(MANY_BLOCKS)
@@ -447,4 +446,34 @@ def test_late_reading_does_not_wait_for_a_backfill_of_the_other_blocks(store):
     versions = site.list_versions()
     list(site.loader.queue._compare_chunks(is_near=True))
     next(site.loader.queue._screen_ready_blocks(is_near=True))
+    assert site.list_versions()[5] > versions[5]
+
+
+def test_late_readings_do_not_starve_a_backfill(store):
+    site = Site(store, is_started=False)
+    site.loader = site.start_loader(MANY_BLOCKS)
+    site.post_readings(range(site.row_count - 200, site.row_count - 100), DETECTOR_IDS[:1])
+    site.post_readings([site.row_count - 8], DETECTOR_IDS[1:6])
+    site.loader.load_changes()
+    versions = site.list_versions()
+    list(site.loader.queue._compare_chunks(is_near=True))
+    pieces = site.loader.queue._screen_ready_blocks(is_near=True)
+    next(pieces)
+    assert site.list_versions()[0] == versions[0]
+    next(pieces)
+    assert site.list_versions()[0] > versions[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WK21: a pass compares all chunks")
+def test_late_reading_does_not_wait_for_the_comparison_of_a_backfill(store, monkeypatch):
+    monkeypatch.setattr("splitcast.worker.history_reader.MAX_SPAN_READING_COUNT", 1)
+    site = Site(store, is_started=False)
+    site.loader = site.start_loader(MANY_BLOCKS)
+    site.post_readings(range(site.row_count - 200, site.row_count - 100), DETECTOR_IDS[:5])
+    site.post_readings([site.row_count - 8], DETECTOR_IDS[5:6])
+    site.loader.load_changes()
+    versions, comparison = site.list_versions(), site.loader.queue._compare_chunks(is_near=True)
+    next(comparison)
+    next(comparison)
+    list(site.loader.queue._screen_ready_blocks(is_near=True))
     assert site.list_versions()[5] > versions[5]

@@ -287,10 +287,18 @@ class HistoryQueue:
                 state.compared_indexes.difference_update(run)
 
     def _screen_ready_blocks(self, is_near: bool) -> Iterator[None]:
-        ready_blocks = self._ready_blocks[is_near]
+        """Every second piece takes the newest pending reading, which a backfill must not delay."""
+        ready_blocks, prefers_newest = self._ready_blocks[is_near], False
+
+        def get_priority(block: History) -> tuple[bool, int]:
+            state, timestamp = self._states[block], 0
+            if prefers_newest and state.pending:
+                timestamp = state.pending[max(state.pending)].timestamps.item(-1)
+            return state.is_requested, timestamp
+
         while ready_blocks:
-            block_count = len(ready_blocks)
-            block = max(ready_blocks, key=lambda x: self._states[x].is_requested)  # or the first
+            block_count, prefers_newest = len(ready_blocks), is_near and not prefers_newest
+            block = max(ready_blocks, key=get_priority)  # the first of equal ones
             del ready_blocks[block]
             self._states[block].is_requested = False
             if block_count >= MIN_TURN_COUNT:
