@@ -135,12 +135,21 @@ class DisclosureRules:
     def find_exposed_pools(
         self, mean_counts: Floats, labels: Integers, is_changed: Booleans
     ) -> Booleans:
-        """Return [D]: the members of the pools whose changed members are too few to be hidden."""
+        """Return the members of the pools whose changed members are too few to be hidden.
+
+        The result, `labels` and `is_changed` are [D], or [version, D] for independent versions.
+        """
         if not (is_changed := is_changed & (labels > 0)).any():
             return is_changed
-        indexes = np.unique(labels, return_inverse=True)[1]
+        pools = np.unique(labels[is_changed])
+        indexes: Integers = pools.searchsorted(labels).clip(max=len(pools) - 1)
+        indexes = np.where(pools[indexes] == labels, indexes, len(pools))  # the last is unchanged
+        if labels.ndim > 1:
+            indexes += (len(pools) + 1) * np.arange(len(labels))[:, None]
         is_busy = _find_busy_detectors(mean_counts, self._config)
-        counts, busy_counts = (np.bincount(indexes, x) for x in (is_changed, is_changed & is_busy))
+        counts, busy_counts = (
+            np.bincount(indexes.ravel(), x.ravel()) for x in (is_changed, is_changed & is_busy)
+        )
         is_exposed: Booleans = (counts > 0) & ~_is_hidden(counts, busy_counts, self._min_sizes)
         return is_exposed[indexes]
 

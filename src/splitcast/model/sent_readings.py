@@ -154,8 +154,9 @@ class SentReadings:
             self._newest_origin, self._newest_digests, self._inherited_count = key[0], [], 0
         versions = self._versions.setdefault(key, [])
         is_held, is_withheld = np.zeros((2, len(labels)), np.bool_)
-        for version in versions:
-            is_held |= find_exposed(version.labels, version.digests != digests)
+        if versions:  # a hub has dozens
+            sent_labels, sent_digests = map(np.array, zip(*versions, strict=True))
+            is_held = np.logical_or.reduce(find_exposed(sent_labels, sent_digests != digests))
         for inherited in self._newest_digests[: self._inherited_count]:
             is_withheld |= find_exposed(labels * (inherited != _UNKNOWN), inherited != digests)
         is_new = (labels != 0) & ~is_held & ~is_withheld
