@@ -1,6 +1,7 @@
 """The national load has the specified shape, and reports what it cannot measure as a failure."""
 
 import json
+import os
 import socket
 import subprocess
 import sys
@@ -225,3 +226,13 @@ def test_hub_that_never_starts_is_a_reported_failure():
     assert figures["error_fraction"] > 0.3
     assert figures["p99_ms"] == 30_000
     assert figures["slowest_site_update_fraction"] == figures["hub_connection_fraction"] == 0
+
+
+def test_starts_of_a_small_hub_are_timed(tmp_path):
+    cpus = ",".join(map(str, os.sched_getaffinity(0)))
+    command = [sys.executable, "-m", "benchmarks.large_site.starts", tmp_path, f"--cpus={cpus}"]
+    command += ["--sites=4", "--size=0.002", "--settle=0", f"--base-port={reserve_ports(8)}"]
+    lines = subprocess.check_output(command, text=True, timeout=300).splitlines()
+    starts = {name: figures for line in lines for name, figures in json.loads(line).items()}
+    assert [*starts] == ["first start", "restart", "restart after a feed"]
+    assert all(0 < item["engine started"] <= item["all forecast"] for item in starts.values())

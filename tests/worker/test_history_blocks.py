@@ -8,7 +8,7 @@ import weakref
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import numpy as np
 import pytest
@@ -539,3 +539,18 @@ def test_loaded_block_decodes_an_old_checkpoint_only_for_a_correction(store):
         assert decode_array.called
     assert site.loader.history.blocks[0].export_snapshot(includes_saved=True) == expected
     site.check_history()
+
+
+@pytest.mark.parametrize(
+    ("ready_count", "process_count", "expected_count"), [(1, 2, 0), (2, 2, 2), (1, 1, 1), (3, 8, 3)]
+)
+def test_built_blocks_are_adopted_together(store, ready_count, process_count, expected_count):
+    loader = Site(store).loader
+    blocks, builders = [*loader.history.blocks], Mock(count_processes=lambda: process_count)
+    loader.queue._start_builds(blocks)
+    loader.queue._builders[builders] = blocks.copy()
+    for block in blocks[:ready_count]:
+        loader.states[block].file.save_readings(block, {})
+        os.utime(loader.states[block].file.index_path, (0, 0))
+    list(loader.queue._adopt_built_files(builders))
+    assert sum(not loader.states[block].is_building for block in blocks) == expected_count

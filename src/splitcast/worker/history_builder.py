@@ -140,6 +140,10 @@ class BuilderProcesses:
                 os.kill(pid, signal.SIGKILL)
         return bool(self._watchdogs)
 
+    def count_processes(self) -> int:
+        """Count those that were running at the last `poll_processes`."""
+        return len(self._watchdogs)
+
     def close(self) -> None:
         while self._watchdogs:
             pid, _ = self._watchdogs.popitem()

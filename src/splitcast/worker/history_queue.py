@@ -191,6 +191,9 @@ class HistoryQueue:
     def _adopt_built_files(self, builders: BuilderProcesses) -> Iterator[None]:
         is_running, waiting = builders.poll_processes(), self._builders[builders]
         while ready := [x for x in waiting if self._states[x].file.is_replaced()]:
+            # An adoption reads the newest chunks, whose appendices take up to 0.5 s to merge.
+            if len(ready) < min(len(waiting), builders.count_processes()):
+                break
             ready = ready[:MAX_PROCESS_COUNT]
             waiting[:] = [block for block in waiting if block not in ready]
             try:

@@ -15,5 +15,6 @@ closures    which runs of zeros are a closed road
 envelope    per detector: the frozen range of its hourly means, which only flags
 daily_levels  per detector: the same for its daily mean, beside those of the site
 screener    applies them in order, and resumes from checkpoints after a late reading
+pass_cache  lets a further pass over the same rows reuse the unchanged results
 carryover   what expired readings have taught, and when it is dropped
 """
