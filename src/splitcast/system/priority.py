@@ -14,11 +14,13 @@ import struct
 import threading
 import time
 from contextlib import suppress
+from functools import partial
 from math import log
 from pathlib import Path
 from typing import NamedTuple
 
 WORKER_NICE = 10  # a tenth of a server's weight
+MIN_GROUP_NICE = 3  # half of a server's weight
 MAX_NICE_WORKERS_PER_CPU = 8  # more of them would outweigh a server
 # SCHED_IDLE has a still lower weight. But the kernel then counts a worker's CPU as idle, and wakes
 # servers there although another CPU is free.
@@ -40,22 +42,24 @@ _libc = ctypes.CDLL(None)
 class WorkerPriority(NamedTuple):
     nice: int = WORKER_NICE
     is_batch: bool = False  # with SCHED_BATCH, a waking worker preempts no other
-    has_own_group: bool = False  # else the colocated sites share a session
+    group_nice: int | None = None  # of its own session; None if the colocated sites share one
 
 
 def select_worker_priority(colocated_count: int | None, detector_count: int) -> WorkerPriority:
     """`colocated_count` is the number of sites of this site's supervisor, if it has one.
 
-    Among many sites, a worker's weight follows its detectors. With a small site's weight, a hub
-    would get a small site's share of the CPUs whenever all workers are busy. A large site's threads
-    also preempt the others when they wake up, as they do each time that they get the GIL back.
+    Among many sites, or an unknown number, a worker's weight follows its detectors. With a small
+    site's weight, a hub would get a small site's share of the CPUs whenever all workers are busy. A
+    large site's threads also preempt the others when they wake up, as they do each time that they
+    get the GIL back.
     """
+    weight = max(detector_count / MAX_LOWEST_DETECTOR_COUNT, 1)
+    level_count = round(log(weight, NICE_WEIGHT_RATIO))
     if colocated_count is None:
-        return WorkerPriority(has_own_group=True)
+        return WorkerPriority(group_nice=max(WORKER_NICE - level_count, MIN_GROUP_NICE))
     if colocated_count <= MAX_NICE_WORKERS_PER_CPU * len(os.sched_getaffinity(0)):
         return WorkerPriority()
-    weight = max(detector_count / MAX_LOWEST_DETECTOR_COUNT, 1)
-    nice = max(LOWEST_NICE - round(log(weight, NICE_WEIGHT_RATIO)), 0)
+    nice = max(LOWEST_NICE - level_count, 0)
     return WorkerPriority(nice, is_batch=nice > WORKER_NICE)
 
 
@@ -69,9 +73,10 @@ def lower_thread_priority(thread_id: int, priority: WorkerPriority) -> None:
 
 def lower_own_priority(priority: WorkerPriority) -> None:
     lower_thread_priority(0, priority)
-    if priority.has_own_group:
+    if priority.group_nice is not None:
         os.setsid()
-        threading.Thread(target=_lower_group_weight, name="priority", daemon=True).start()
+        lower_weight = partial(_lower_group_weight, priority.group_nice)
+        threading.Thread(target=lower_weight, name="priority", daemon=True).start()
 
 
 def prioritize_serving_thread() -> None:
@@ -117,10 +122,10 @@ def _set_scheduling(thread_id: int, policy: int, flags: int, nice: int, slice_ns
         _libc.syscall(number, thread_id, layout.pack(layout.size, policy, flags, nice, slice_ns), 0)
 
 
-def _lower_group_weight() -> None:
+def _lower_group_weight(nice: int) -> None:
     with suppress(OSError):  # the kernel has no such groups
         while True:
             with suppress(BlockingIOError):
-                Path("/proc/self/autogroup").write_text(str(WORKER_NICE))
+                Path("/proc/self/autogroup").write_text(str(nice))
                 return
             time.sleep(random.uniform(0, AUTOGROUP_RETRY_DELAY_S))
