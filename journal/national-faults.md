@@ -262,3 +262,34 @@ The capture also matched the 8-byte pattern of the marker readings once, at s061
 ## All 400 sites
 
 The question is whether the promises and the time limits hold at the full number of sites and requests, and whether run 17's failures came from its shared machine. That needs one idle machine of 32 cores.
+
+The machine is an AMD EPYC VM with 32 cores, 62 GB of memory and 32 GB of disk, and ran nothing else. The options are `--sites 400 --size 0.1 --site-cpus 0-21 --client-cpus 22-31`: 100,000 requests/s, and a hub of 2,000 detectors and 150 neighbors.
+**That is the largest hub that fits.** The processes need 43 GB, because separately started sites share no modules. The sites' files take 25 GB, and a replica's old disk and snapshot 3.5 GB more. Two replicas' volumes were on a second disk, and all were mounted with `discard`.
+
+### Run 18: ae907b88, with the wrong weights
+
+It found **no wrong answer or loss** in 114,516,877 responses and 697,773 checks of a reading. Neither of run 17's two reports recurred: 63 writes without a majority were refused, and all 12,556,094 packets went to neighbors.
+It exited with 1 because it was ended by hand after 19 scenarios. Its times do not describe the product alone, for the reasons below.
+
+| | Result |
+|---|---|
+| Failed requests at healthy sites | **514,192 in `no-fault`, and 74,711 in `kill-tenth`;** none in the other 17 |
+| p99 of the healthy sites in those 17 | 43 to 313 ms |
+| The hub's longest gap, in 9 faults of one replica | 0.01 to 0.24 s in 7; **1.3 and 1.6 s** |
+| Healthy sites that kept 95% of their updates | **7,030 of 7,502 cases.** The hub kept 5 to 45% in the first four scenarios. |
+| The hub's epochs in the first 80 s of the load, without a fault of its own | **19** |
+| An erased replica catches up; the whole hub serves after a kill | **238 s; 206 s** |
+
+| Cause | Evidence | Change |
+|---|---|---|
+| **The harness inverted the weights.** It started all sites from one session. Linux gives each session one weight, and each worker starts its own, so 402 servers together had the weight of nine workers. | Servers waited for a CPU for 0.17 s a second and the hub's for 0.55, but workers for 0.01. After scenario 4 that session's weight was raised by hand, and those became 0.07, 0.16 and 0.11. | Each site gets its own session, as under a service manager. Every limit and the load are the same. |
+| Trainers that waited for a CPU handed over in turn, which ended each snapshot. | 22 handovers as `worker_stalled` | [NF1](bugs/bug-nf1-starved-trainer-hands-over.md) |
+| Starved servers killed their workers as hung. | 25 kills | [NF2](bugs/bug-nf2-late-server-kills-its-worker.md) |
+| Under `site run`, a hub's worker had a small site's weight. | Its step thread waited for 0.7 s a second. | Its session's weight follows its detectors. |
+| The record of 8.5 GB was in memory, and displaced the sites' files from the page cache. | During `kill-hub`, some task waited for the disk half of the time. | The next run compressed the record. |
+
+Run 17 had the same harness and the same handovers, so the first two causes probably explain its failures. Its machine's weights were not recorded, so that is not proven.
+
+**Run 17's stray packet was the capture's.** Its socket queued packets before its filter was attached, among them the kernel's resets to the feed's first posts. `tests/verification/harness/test_capture.py` reproduces that. The queue is now emptied before any site starts.
+
+**The erased site's neighbors never used it again.** It has no earlier day, so its [embedding is empty](../docs/model.md#what-a-neighbor-receives). That rule is newer than run 17. The check still expects every edge, so it reports an infinite delay for every fault after `empty-disk`.

@@ -106,6 +106,34 @@ At 100 ms the hub used 99.9% of its neighbors, and at 300 ms 98.4%. The worst ed
 Two questions remain from run 3. Why does the hub lose its trainer without a fault of a replica, and do the changes against overload end that? One machine cannot answer them, because there the replicas
 have no link of their own that their clients can fill. The machines, the load and the order of the faults are those of run 3, so that the results can be compared. A rehearsal of the scripts has 9 small machines.
 
+### Run 4: `a649edff`, before that work
+
+**No wrong answer or loss** in 66,686,921 responses, 266,914 probe writes and 478,219 checks of a feed's reading. **The collapse of run 3 did not recur, although nothing had been changed against it.** No request failed at a healthy site,
+and no election occurred without a fault. So one good run does not show that it has ended.
+
+| Fault | Failed requests at healthy sites | p99; p99.9, ms | All edges in use, s | Hub's longest gap, s |
+|---|---|---|---|---|
+| Round trip of 100 ms | 0 | 37; 116 | | |
+| 300 ms with 1% loss | 0 | 46; 153 | | |
+| The hub is cut off for 30 s | 0 | 41; 166 | 10.6 | |
+| Clocks | 0 | 50; 160 | 0.3 | |
+| Power loss of replica 1, the trainer | 0 | 38; 99 | 19.8 | 0.26 |
+| Of replica 2, a follower | 0 | 47; 163 | 2.1 | 0.001 |
+| Of replica 3, the trainer | 0, and 17 at the hub | 35; 94 | 14.9 | 0.25 |
+| Of an eighth | 0 | 29; 90 | 15.4 | |
+| Of an eighth, with slow disks | 0 | 25; 67 | 8.4 | |
+| Of the whole hub, with slow disks | 0 | 23; 54 | 30.0 | 21.2 |
+| Of everything | | | 29.5 | 21.1 |
+
+The checker failed P8 for two reasons. Four of 3,882 cases kept only 86 to 95% of their updates, all on one machine that lost 46% of its time to its host. And six sites failed requests over 10 s after their power loss, while they were still starting.
+
+- **The links have little room.** A replica sends 21 to 25 MB/s, and the most that one sent was 47. After the second loss of a trainer, the hub's median request took 55 to 240 ms for 3 s.
+  These machines use BBR, so that remedy of RP51 did not prevent run 3's collapse.
+- Each follower gets 1 MB/s on its bulk connection, and 0.7 MB/s on the control connection, where the leased forecasts precede the heartbeats.
+- **A new trainer needed 6.1 and 8.5 s from its election to its first step,** with its step thread 75% busy. It connected 5 neighbors a second meanwhile, and 17 afterward, so it used all of them 14 and 16 s after the loss.
+- A restart of the whole hub took 4 s until a replica's engine started, 4 to 5 s more until its port opened, up to 7 s for the slowest replica, and 6 s for the first forecast.
+- At the start of some minutes, the trainer's steps took over 1 s, and it used 0 to 70% of its neighbors for up to 3 s.
+
 ## C: 400 and 4,000 sites
 
 `07ff624c`, equal sites of 50 detectors, 40 on each machine, at an MTU of 1500. Each machine feeds its own sites and sends them 400 HTTPS requests/s over loopback. The figures are medians over the machines, for 60 s.
