@@ -1,6 +1,7 @@
 """A site with several server processes keeps its promises across all of them."""
 
 import json
+import os
 import re
 import shutil
 import signal
@@ -169,6 +170,10 @@ def count_responses(client, status):
     assert f"splitcast_servers {SERVER_COUNT}.0" in metrics
     match = re.search(rf'http_responses_total{{code="{status}"}} (\S+)', metrics)
     return float(match[1]) if match else 0
+
+
+def test_each_server_has_its_own_session_and_so_its_own_cpu_weight(clients):
+    assert len({os.getsid(client.process.pid) for client in clients}) == SERVER_COUNT
 
 
 def test_every_server_stores_posts_answers_queries_and_is_counted(running_site, clients):

@@ -19,6 +19,7 @@ from splitcast.errors import SplitcastError
 from splitcast.release import pin_release
 from splitcast.server.configuration_loader import load_documents
 from splitcast.server.configuration_watcher import ConfigurationWatcher
+from splitcast.server.server_interfaces import ExtraServerArguments
 from splitcast.server.server_pool import ServerPool
 from splitcast.server.site_server import SiteServer
 from splitcast.server.worker_supervisor import WorkerSupervisor
@@ -80,12 +81,18 @@ def run_site_process(
         supervisor = WorkerSupervisor(directory, priority, lock_descriptor, run_worker_process)
         configure_logging()
         create_site = partial(SiteServer, configuration, version, supervisor, cache)
-        uvloop.run(_serve_site(create_site, supervisor, start_time, lock_descriptor, server_count))
+        run_server = partial(run_extra_server_process, has_own_session=colocated_count is None)
+        uvloop.run(
+            _serve_site(
+                create_site, supervisor, run_server, start_time, lock_descriptor, server_count
+            )
+        )
 
 
 async def _serve_site(
     create_site: Callable[[], SiteServer],
     supervisor: WorkerSupervisor,
+    run_server: Callable[[ExtraServerArguments], None],
     start_time: float,
     lock_descriptor: int,
     server_count: int | None,
@@ -94,9 +101,7 @@ async def _serve_site(
     site.channel.add_target(ReplicaStarter(site, supervisor, start_time))
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         site.channel.loop.add_signal_handler(signal_number, site.stop_requested.set)
-    pool = ServerPool(
-        site, WORKER_ENDPOINTS, run_extra_server_process, lock_descriptor, server_count
-    )
+    pool = ServerPool(site, WORKER_ENDPOINTS, run_server, lock_descriptor, server_count)
     api, membership = pool.api, MembershipService(site)
     site.list_api_problems = lambda: [*api.list_problems(), *membership.list_problems()]
     prioritize_serving_thread()
