@@ -3,10 +3,10 @@
 State: fixed
 
 Found by a developer, a model, who read the schedule to explain a row that 0.7.0 missed on idle cores: a city's worst detector trained on 11.9 batches a minute, which is 19 of 24.
-In that load a city retires a detector. That run's logs are gone, so it is not proven that this was its cause.
+In that load a city retires a detector, which moves 22 of its 25 blocks forward by one index. By the schedule, a block then loses 3 batches at most steps of a set, and 5 at 4 of the 64. That run's logs are gone, so its step is unknown.
 
 **Cause.** Each block trains in one window of 8 steps per set, and the window follows from the block's index and the number of blocks. A new partition changes both.
-A block whose window was still to come could get one that had passed, and so lose up to all 8 batches of the set. With 15 blocks, a shift by one index moves a window by 4 or 5 steps. The edges that only this block attends to lost the same batches.
+A block whose window was still to come could get one that had passed, and so lose up to all 8 batches of the set. The edges that only this block attends to lost the same batches.
 
 **Fix.** The old windows stay until the set ends. A new block takes those of the old blocks that had its detectors.
 
