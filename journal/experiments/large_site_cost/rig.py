@@ -1,10 +1,15 @@
 """Run one large site with small neighbors and their feeds, until SIGTERM. Run it in a checkout.
 
-    python rig.py DIRECTORY DETECTORS NEIGHBORS POSTS_PER_MINUTE BASE_PORT [HISTORY_DIRECTORY]
+PYTHONPATH=. python rig.py DIRECTORY DETECTORS NEIGHBORS POSTS BASE_PORT [HISTORY_DIRECTORY]
 """
-import os, random, signal, sys, time, json
+
+import os
+import random
+import signal
+import sys
+import time
 from pathlib import Path
-sys.path.insert(0, os.getcwd())
+
 from benchmarks.large_site.__main__ import generate_layout
 from benchmarks.reference_load.deployment import run_splitcast, wait_until_joint
 from benchmarks.reference_load.national.feed import plan_streams, post_readings, run_feed
@@ -13,7 +18,11 @@ from benchmarks.reference_load.national.region import prepare_region
 signal.signal(signal.SIGTERM, signal.default_int_handler)
 directory, (size, degree, posts, port) = Path(sys.argv[1]), map(int, sys.argv[2:6])
 directory.mkdir(parents=True)
-region_directory, log, cpus = directory / "region", directory / "log", sorted(os.sched_getaffinity(0))
+region_directory, log, cpus = (
+    directory / "region",
+    directory / "log",
+    sorted(os.sched_getaffinity(0)),
+)
 layout = generate_layout(size, degree)
 generator = random.Random(0)
 for key in layout.feed_delays_s:
@@ -34,5 +43,9 @@ with run_splitcast(["cluster", "up", region_directory, "--no-restart"], cpus, lo
             time.sleep(60 - (time.time() - 24) % 60)
             if (directory / "corrections").exists():
                 timestamp = int(time.time() - 20 * 86400) // 60 * 60
-                reading = {"timestamp": timestamp, "detector_id": generator.choice(live_ids), "flow": 13.5}
+                reading = {
+                    "timestamp": timestamp,
+                    "detector_id": generator.choice(live_ids),
+                    "flow": 13.5,
+                }
                 print(time.strftime("%X"), "correction", post_readings(hub, [reading]), flush=True)
