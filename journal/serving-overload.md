@@ -1,5 +1,7 @@
 # Overload and reconnecting clients
 
+[Bounded iterations](reconnect-storms.md) have since replaced `IterationLimiter` and the rate of handshakes.
+
 ## Problem
 At three times its capacity a site must keep its goodput and half its training rate, and recover
 within 2 s. On real machines, a CPU-starved site with about 1,800 TLS clients answered almost

@@ -37,7 +37,7 @@ An idle connection is replaced after 20 s. Clients that poll less often can stil
 
 With a limit of 4,000 descriptors, 4,500 clients at one request a second used 0.3 cores, and none of 90,112 requests failed. The generator sends a request on any open
 connection, so it hides the refusals. **Clients beyond the cap that never send a request still replace each other,** as fast as they reconnect, with whatever time the
-requests leave for handshakes. A generator that opened 16,000 such connections to one process never finished connecting.
+requests leave for handshakes. A generator that opened 16,000 such connections to one process never finished connecting. Such handshakes are now limited to 200 a second in each process.
 
 ## Checks
 - `tests/end_to_end/test_several_servers.py` caught each of three planted defects: a server that ignores its lease's expiry, an extra server that keeps its tokens, and a

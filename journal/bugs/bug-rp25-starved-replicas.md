@@ -14,7 +14,7 @@ A site's own clients can apparently cause the same. In run 15 of the [national f
 and their clients reconnected. The epoch then rose by 7 within 16 s, all three replicas answered direct polls with 503, and 105,958 requests failed in 20 s. A sample soon afterwards had the CPUs 25% idle.
 `benchmarks.busy_site.stall` reproduced that, with 8 and 11 elections. The first server ran the replication on the loop that also took its share of the clients.
 It now keeps at most 256 connections, which left one election in each of three runs, and a reload no longer stalls the site ([the runs](../large-reloads.md#after-a-stall)).
-The national fault check has not been repeated with that. A server that the machine itself starves remains open.
+A flood no longer does so with `--servers 1` either, since [an iteration of the loop is bounded](../reconnect-storms.md). A server that the machine itself starves remains open.
 
 On [several machines](../several-machines.md), the first trainer of a hub of 5,000 detectors on 6a2e9fc8 lost its role twice without a fault. After the first start, it lost its lease 5 s after its election.
 After a power loss of all three replicas, it handed over as `worker_stalled` after 40 ms, and the next election came 16 s later. The site gave no answer for 28 s, against 19 s after another such power loss.

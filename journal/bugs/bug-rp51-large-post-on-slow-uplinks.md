@@ -25,6 +25,6 @@ Test: `tests/replication/test_simulator.py::test_large_post_on_slow_uplinks_caus
 **Clients can fill the link too.** On [several machines](../several-machines.md), a replicated hub of 5,000 detectors on 0d8ca80d twice lost power at all replicas, while the region answered 100,000 requests/s.
 All clients went to the first replica that served, which was the trainer. Its link was saturated at 35 MB/s, and bare TCP had a median round trip of 300 to 600 ms and a longest of 1.8 s.
 The lease ended 8 to 12 s after each election, and the same replica was elected again. The hub was not joint in the 55 s that were observed. No answer was wrong, and no reading was lost.
-Two replicas' links could carry that load. No test has this trigger, and neither workaround was tried.
+Two replicas' links could carry that load. [A window for the clients' responses](../saturated-uplinks.md) has fixed this trigger. It does not limit the entries of a large post.
 
 The [release check on several machines](../several-machines.md) lost the lease three times with no fault or restart of a replica. The trainer's link was measurably congested in two of them.

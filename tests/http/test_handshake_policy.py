@@ -57,3 +57,12 @@ def test_recovery_lasts_while_many_clients_wait_and_has_a_limit(requests, monkey
         policy.select_shares(client_count, 100) if client_count else policy.end_storm()
         states.append(policy.is_recovering())
     assert states == [False, True, True, False, False, True]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="OV6: single clients first look like pools"
+)
+def test_first_hundreds_of_single_clients_get_priority(requests):
+    policy = connect_clients(requests, 300 * [0.001])
+    requests.waiting_count, requests.delay_s = 300, 0.2
+    assert policy.select_shares(2200, 300) == STORM
