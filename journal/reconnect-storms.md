@@ -51,6 +51,13 @@ Twice the need would take turning away requests of connected clients from the fi
 `site update` at a hub of 20,000 detectors, with 12,000 clients and 10,000 requests/s on three cores, gave a p99 of 30 ms in its worst second. At three replicas of 10,000 detectors on four cores it was 84 ms.
 Neither had a failure or an election, so [the deferred reads](large-reloads.md) needed no change.
 
+Below saturation, a request costs 2 to 4% more: 0.28 and 0.27 cores against 0.27 and 0.26, with both sites on one core.
+
+## Behind HAProxy
+With 1,800 clients, `deploy/haproxy.cfg` answered almost none of 5,000 requests/s, without any pause. HAProxy keeps no idle connection to a server once a quarter of its descriptors are in use,
+so each request took a handshake, and the replicas used a whole core. With `tune.pool-high-fd-ratio 90`, all were answered. After a pause of 3 s, 98 further requests failed, all in the first second,
+and there was one election. A flood of 80,000 requests/s got 9,000 answers a second, with no election or failed post.
+
 ## What failed
 | Attempt | Result |
 |---|---|

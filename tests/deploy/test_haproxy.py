@@ -13,6 +13,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
+from splitcast.http.limits import reserve_descriptors
 from splitcast.region.certificates import generate_api_identity
 from tests.support.cluster import wait_until
 from tests.support.proxy import run_haproxy
@@ -115,6 +116,27 @@ def test_unread_large_responses_block_no_other_forecast(server, monkeypatch):
             client.sendall(b"GET /v1/forecast?large HTTP/1.1\r\nHost: a\r\n\r\n")
             assert client.recv(12) == b"HTTP/1.0 200"
         assert get_status_code(address, "/v1/forecast?detectors=a") == 200
+
+
+def test_connections_to_the_replicas_are_reused_with_many_clients(server, monkeypatch):
+    def record_port(handler, answer=DelayingHandler.do_GET):
+        if handler.path == "/v1/forecast":
+            ports.add(handler.client_address[1])
+        answer(handler)
+
+    ports = set()
+    monkeypatch.setattr(DelayingHandler, "protocol_version", "HTTP/1.1")
+    monkeypatch.setattr(DelayingHandler, "do_GET", record_port)
+    reserve_descriptors(2000)
+    with run_haproxy([server.address] * 3, server.ca_file) as address, ExitStack() as stack:
+        wait_until(lambda: get_status_code(address, "/readyz") == 200)
+        for _ in range(1800):
+            stack.enter_context(socket.create_connection(address.split(":"), 60))
+        connection = stack.enter_context(closing(HTTPConnection(address, timeout=60)))
+        for _ in range(200):
+            connection.request("GET", "/v1/forecast")
+            assert connection.getresponse().read() == b""
+    assert 0 < len(ports) < 50
 
 
 ABORTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="SY3: it looks like a close")
