@@ -207,7 +207,7 @@ class ReadingsParser:
             samples = duplicates.merge_samples(samples)
             if lanes and len(samples):
                 samples, rejected_count = lanes.sum_lanes(
-                    samples, unchecked_keys, result.findings, context.lane_history
+                    samples, unchecked_keys, result.findings, target, context.lane_history
                 )
                 result.accepted_count -= rejected_count
             if len(samples):

@@ -148,10 +148,11 @@ class PageFetcher:
             summary = self._reader.summarize_page(download.content, self._name)
         next_page = summary.next_page if summary and summary.next_page != "false" else ""
         if summary:
+            previous_count = self._last_record_count
             self._check_page(download, summary, bool(next_page or link))
             is_end = self._has_end_text or not (summary.record_count or next_page or link)
             if is_end and self.request_count > 1 and not self.is_end_uncertain:
-                self._reader.end_page = _read_text_without_numbers(download), time.monotonic()
+                self._save_end_page(download, summary, previous_count)
             if self._has_end_text:
                 return None
         if has_placeholder:
@@ -198,6 +199,22 @@ class PageFetcher:
                 detail = f"{message}; it has {', '.join(sorted(summary.names)):.200}"
                 raise SourceError("source_malformed", message, detail)
 
+    def _save_end_page(self, download: Download, summary: PageSummary, previous_count: int) -> None:
+        """An error can follow a shorter page too, and must not become the feed's usual end."""
+        text = _read_text_without_numbers(download)
+        is_checked = (
+            self._has_end_text or summary.is_data or summary.names <= self._reader.page_names
+        )
+        if self._get_recent_end_text() in (None, text) and (
+            is_checked or self._is_end_text(download, previous_count)
+        ):
+            self._reader.end_page = text, time.monotonic()
+
+    def _get_recent_end_text(self) -> bytes | None:
+        text, end_time = self._reader.end_page
+        min_age_s = max(MIN_END_TEXT_AGE_S, 10 * (self._settings.every or 0))
+        return text if time.monotonic() - end_time < min_age_s else None
+
     def _is_end_text(self, download: Download, previous_count: int) -> bool:
         """Tell a text such as "No records found" from an error. A new text takes three requests.
 
@@ -213,11 +230,10 @@ class PageFetcher:
         ):
             return False
         text, values = _read_text_without_numbers(download), self._values
-        end_text, end_time = self._reader.end_page
-        min_age_s = max(MIN_END_TEXT_AGE_S, 10 * (self._settings.every or 0))
-        if time.monotonic() - end_time < min_age_s:
+        if (end_text := self._get_recent_end_text()) is not None:
             return text == end_text
-        if not previous_count:
+        # A server may fail for all deep pages of a backlog, which would pass the three requests.
+        if not previous_count or (self._must_be_complete and self.request_count > 2):
             return False
 
         def fetch_neighbor(distance: int) -> Download | None:

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from msgspec import msgpack
 
-from splitcast.ingest.samples.samples import MAX_EMPTY_FUTURE_S
+from splitcast.ingest.samples.samples import MAX_CLOCK_SKEW_S, MAX_EMPTY_FUTURE_S
 from splitcast.sources.directory_index import FileVersion, format_file_name
 from splitcast.sources.documents import DocumentReader, Wait
 from splitcast.sources.held_documents import HeldDocuments
@@ -50,12 +50,15 @@ class WaitingFiles:
             self._entries[file] = _Entry(wait)
             poll.is_reported = False
             return
-        # Zeros after readings, and rows far beyond the file's own time, may be placeholders.
+        # Zeros after readings, a template of zeros, and rows far beyond the file's own time may
+        # all be placeholders.
+        file_time = file.modification_time / 1e9
+        last_time = max(item.findings.future_rows.last_time for item in poll.results)
+        is_template = last_time > max(wait.valid_time + MAX_CLOCK_SKEW_S, file_time)
         is_measured = wait.has_future_rows() and (
-            wait.has_traffic or not any(item.accepted_count for item in poll.results)
+            wait.has_traffic or not (is_template or any(x.accepted_count for x in poll.results))
         )
-        max_time = max(time.time() + MAX_EMPTY_FUTURE_S, file.modification_time / 1e9)
-        is_near = all(x.findings.future_rows.last_time <= max_time for x in poll.results)
+        is_near = last_time <= max(time.time() + MAX_EMPTY_FUTURE_S, file_time)
         content = read_content() if is_measured and is_near else None
         held_wait = wait if content else wait.omit_future_rows()
         name = self._held.hold_document(poll, held_wait, content, True) if held_wait else None

@@ -5,11 +5,15 @@ from numpy.typing import NDArray
 
 # A lane that is absent for longer counts as removed. Until then, its detector has no reading.
 MAX_ABSENCE_S = 3600
-HISTORY_TYPE = np.dtype([("lane_count", "<i4"), ("first_time", "<i8"), ("last_time", "<i8")])
+TIME_FIELDS = "first_time", "last_time", "gap_start", "gap_end"
+HISTORY_TYPE = np.dtype([("lane_count", "<i4"), *((name, "<i8") for name in TIME_FIELDS)])
 
 
 class LaneHistory:
-    """`entries` has, by detector index, the span of readings that had `lane_count` lanes."""
+    """`entries` has, by detector index, the span of readings that had `lane_count` lanes.
+
+    The count is unknown in the last gap of that span, whose readings may yet come as a backlog.
+    """
 
     def __init__(self, detector_count: int) -> None:
         self.entries = np.zeros(detector_count, HISTORY_TYPE)
@@ -21,6 +25,7 @@ class LaneHistory:
         entries = self.entries[detectors]
         is_known = entries["first_time"] <= times
         is_known &= times <= entries["last_time"] + MAX_ABSENCE_S
+        is_known &= (times <= entries["gap_start"]) | (entries["gap_end"] <= times)
         return np.asarray(entries["lane_count"] * is_known, np.int32)
 
     def record_readings(
@@ -33,6 +38,10 @@ class LaneHistory:
         np.minimum.at(new["first_time"], groups, times)
         np.maximum.at(new["last_time"], groups, times)
         is_same = old["lane_count"] == new["lane_count"]
+        has_gap = new["first_time"] > old["last_time"] + MAX_ABSENCE_S
+        gap_starts = np.where(has_gap, old["last_time"] + MAX_ABSENCE_S, old["gap_start"])
+        new["gap_start"] = gap_starts * is_same
+        new["gap_end"] = np.where(has_gap, new["first_time"], old["gap_end"]) * is_same
         new["first_time"][is_same] = np.minimum(old["first_time"], new["first_time"])[is_same]
         is_current = new["last_time"] >= old["last_time"]
         self.entries[detectors[is_current]] = new[is_current]

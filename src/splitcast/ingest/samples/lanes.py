@@ -13,6 +13,7 @@ from splitcast.ingest.samples.cells import Column
 from splitcast.ingest.samples.detector_index import UNKNOWN_DETECTOR, DetectorIndex
 from splitcast.ingest.samples.lane_history import MAX_ABSENCE_S, LaneHistory
 from splitcast.ingest.samples.samples import QUANTITIES, Findings, Samples, get_keys
+from splitcast.schema.quantities import Quantity
 
 NAME_SEPARATOR = "\0"
 MAX_SERIES_COUNT = 1_000_000
@@ -97,13 +98,15 @@ class Lanes:
         samples: Samples,
         unchecked_keys: NDArray[np.int64],
         findings: Findings,
+        target: Quantity,
         history: LaneHistory | None = None,
     ) -> tuple[Samples, int]:
         """Return a sample per detector and time, and the number of rows that are rejected.
 
         `samples` has one valid sample per series and time. `unchecked_keys` are the keys of all
         rows, including those with invalid values. Flow is summed, speed is weighted by flow, and
-        occupancy is averaged. A reading also needs as many lanes as `history` has for it.
+        occupancy is averaged. A reading of `target` also needs as many lanes as `history` has for
+        it. Another quantity may come in inputs of its own, from fewer lanes.
         """
         lane_times = [
             (key[0], samples["timestamp"][samples["detector"] == self._series.get(key, -1)])
@@ -138,11 +141,12 @@ class Lanes:
         is_omitted = np.zeros_like(is_complete)
         if history and not self._is_absent_zero:
             min_counts = history.get_min_counts(sums["detector"], sums["timestamp"])
-            is_omitted = is_complete & (counts < min_counts)
+            has_target = is_complete & ~np.isnan(sums[target])
+            is_omitted = has_target & (counts < min_counts)
             is_complete &= ~is_omitted
-            complete = sums[is_complete]
+            complete = sums[is_recorded := has_target & ~is_omitted]
             history.record_readings(
-                complete["detector"], complete["timestamp"], counts[is_complete]
+                complete["detector"], complete["timestamp"], counts[is_recorded]
             )
         for mask, message in (
             (~is_complete & ~has_surplus & ~is_omitted, INCOMPLETE_MESSAGE),
