@@ -14,6 +14,7 @@ from splitcast.ingest.samples.report import ParsedReadings
 from splitcast.sources.documents import DocumentReader, Wait
 from splitcast.sources.held_documents import HeldDocuments
 from splitcast.sources.mqtt_digests import ReceivedDigests
+from splitcast.sources.mqtt_drops import DropDetector
 from splitcast.sources.mqtt_records import (
     IDENTITY_NAME,
     Message,
@@ -62,6 +63,7 @@ class MqttPuller:
         self._digests = ReceivedDigests(saved, self._saved_identity not in (None, identity))
         self._retained_time = UNORDERED  # the source time of new retained messages
         self._resumption_end_time = 0.0
+        self._drops = DropDetector()
         self._failure: tuple[float, SourceError] | None = None  # with the end of its report
         self._window_size = 0  # of the largest batch
         # The monotonic times at which the broker and the queue last had no backlog
@@ -79,6 +81,7 @@ class MqttPuller:
                     if self._digests:
                         self._retained_time = self._clock.create_source_time()
                         self._resumption_end_time = time.monotonic() + RESUMPTION_DURATION_S
+                    self._drops.reset_sequence()
                     subscription.subscribe_topic()
                     while True:
                         yield from map(self._complete_poll, self._iterate_batch(subscription))
@@ -136,6 +139,7 @@ class MqttPuller:
         packets, size, deadline = [], 0, time.monotonic() + BATCH_DURATION_S
         while packet:
             packets.append(packet)
+            self._drops.observe_packet_id(packet.mid)
             size += len(packet.payload)
             if len(packets) == MAX_BATCH_MESSAGE_COUNT or size > MAX_BATCH_BYTES:
                 return packets
@@ -238,7 +242,7 @@ class MqttPuller:
             poll.documents[IDENTITY_NAME] = self._saved_identity = content
         if self._failure and self._failure[0] > time.monotonic():
             poll.errors.append(self._failure[1])
-        poll.errors += [*self._table.errors, *self._held.list_errors()]
+        poll.errors += [*self._table.errors, *self._held.list_errors(), *self._drops.list_errors()]
         if time.monotonic() - min(self._broker_empty_time, self._queue_empty_time) > BEHIND_AFTER_S:
             message = "messages arrive faster than they are stored, so the broker may drop some"
             poll.errors.append(SourceError("source_behind", message))

@@ -36,7 +36,7 @@ REMEDIES: dict[str, str] = {
     "source_truncated": "if it persists, tell the publisher; the site keeps trying",
     "source_too_large": "request fewer records or larger pages, or raise --max-megabytes",
     "source_waiting": WAIT_REMEDY,
-    "source_dropped": WAIT_REMEDY,
+    "source_dropped": f"{WAIT_REMEDY}, or enlarge the MQTT broker's queue",
     "source_behind": "if it persists, request fewer records, or have them sent in larger documents",
 }
 
