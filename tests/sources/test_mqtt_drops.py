@@ -23,6 +23,25 @@ def test_overflow_of_the_brokers_queue_is_reported(site, tmp_path, message_count
     assert ("source_dropped" in list_codes(poll)) == is_dropped
 
 
+@needs_mosquitto
+def test_dropped_retained_message_does_not_replace_its_revision(site, tmp_path):
+    with run_broker(tmp_path) as broker:
+        site.start_source(mqtt=broker.url)
+        site.run_poll()
+        broker.publish_messages(format_csv(1, 2))
+        site.wait_for_flows({(2, "a"): 1})
+        broker.publish_messages(*[""] * 800, format_csv(5, 1), *[""] * 300)
+        broker.publish_messages(format_csv(10), retain=True)
+        site.wait_for_flows({(1, "a"): 5})
+        broker.publish_messages(format_csv(11))
+        site.wait_for_flows({(0, "a"): 11})
+        site.start_source(mqtt=broker.url)
+        site.run_poll()
+        broker.publish_messages(format_csv(1, 3))
+        site.wait_for_flows({(3, "a"): 1})
+    assert site.get_flows()[0, "a"] == 11
+
+
 @pytest.mark.parametrize(
     ("packet_ids", "dropped_count"),
     [

@@ -53,6 +53,11 @@ class ReceivedDigests:
         """Return whether each received message with a reading at `timestamp` has a digest."""
         return timestamp > self._forgotten_timestamp
 
+    def record_dropped_messages(self) -> None:
+        """They have no digest, although a retained one may be older than a later message."""
+        self._forgotten_timestamp = max(self._forgotten_timestamp, int(time.time()))
+        self._has_changed = True
+
     def save_digests(self, poll: Poll, messages: Iterable[Message], source_time: int) -> None:
         """`source_time` is new. It names the document, so a restore adds a backup's digests."""
         digests = [x for x in set(map(Message.compute_digest, messages)) if x not in self._counts]

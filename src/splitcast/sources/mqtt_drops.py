@@ -21,21 +21,19 @@ class DropDetector:
         """Call it for each connection, since another session has other ids."""
         self._last_id = self._sequence_length = 0
 
-    def observe_packet_id(self, packet_id: int) -> None:
-        """`packet_id` is 0 with QoS 0."""
+    def observe_packet_id(self, packet_id: int) -> bool:
+        """Return whether the messages before it were dropped. `packet_id` is 0 with QoS 0."""
         if not packet_id:
-            return
+            return False
         skipped_count, self._last_id = (packet_id - self._last_id - 1) % MAX_PACKET_ID, packet_id
         is_forward = packet_id > 1 and skipped_count < MAX_PACKET_ID // 2
-        if not skipped_count:
-            self._sequence_length += 1
-        elif is_forward and self._sequence_length >= MIN_SEQUENCE_LENGTH:
-            now = time.monotonic()
-            earlier_count = self._dropped_count * (now < self._report_end_time)
-            self._dropped_count = earlier_count + skipped_count
-            self._report_end_time = now + DROP_REPORT_DURATION_S
-        else:
-            self._sequence_length = 0
+        if not (skipped_count and is_forward and self._sequence_length >= MIN_SEQUENCE_LENGTH):
+            self._sequence_length = 0 if skipped_count else self._sequence_length + 1
+            return False
+        now = time.monotonic()
+        self._dropped_count = skipped_count + self._dropped_count * (now < self._report_end_time)
+        self._report_end_time = now + DROP_REPORT_DURATION_S
+        return True
 
     def list_errors(self) -> list[SourceError]:
         if time.monotonic() >= self._report_end_time:

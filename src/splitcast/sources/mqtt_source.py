@@ -139,7 +139,8 @@ class MqttPuller:
         packets, size, deadline = [], 0, time.monotonic() + BATCH_DURATION_S
         while packet:
             packets.append(packet)
-            self._drops.observe_packet_id(packet.mid)
+            if self._drops.observe_packet_id(packet.mid):
+                self._digests.record_dropped_messages()
             size += len(packet.payload)
             if len(packets) == MAX_BATCH_MESSAGE_COUNT or size > MAX_BATCH_BYTES:
                 return packets
