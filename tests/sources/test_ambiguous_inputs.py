@@ -66,6 +66,15 @@ def test_error_that_ends_the_first_reply_is_not_the_usual_end_text(site):
         assert list_codes(site.run_poll()) == ["source_malformed"]
 
 
+def test_text_ends_a_single_page_that_has_a_title_row(site):
+    pages = [f"Counts (page 1)\nid,t,n\na,{START},5\nb,{START},5\n", END_TEXT]
+    with run_feed_server(lambda request: format_reply(pages[request.path != "/?1"])) as feed:
+        mapping = create_mapping(format="csv", records="@", header_rows=2)
+        site.start_source(mapping, url=feed.url + "/?{{page}}")
+        assert list_codes(site.run_poll()) == []
+    assert site.get_flows() == {(0, "a"): 5, (0, "b"): 5}
+
+
 def test_error_of_all_deep_pages_does_not_end_a_backlog(site, wall_clock):
     def get_error_text(page, span_s, text):
         return ERROR_TEXT if page > 8 else None
