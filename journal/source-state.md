@@ -47,6 +47,7 @@ An error text and an end text, padding and a measured zero, or an old and a new 
 | | The later of the change and modification times (chosen) | It needs no state. |
 | An end text of CSV pages | A list of phrases | It depends on the language, and "No data" can be an error. |
 | | Request the next, the previous and the same page (chosen) | An error of all pages from one on still passes, unless the feed's usual end is known. |
+| | Learn any page after a shorter one as the usual end | An error there closed all windows of a gap. Such a text now needs the three requests too, and replaces no recent one. |
 | An empty body for a gap | A few attempts | An outage of a minute outlasts them. |
 | | Attempts for 10 minutes in which live readings arrive (chosen) | A feed that answers empty windows that way reports `source_behind` for that long. |
 | An omitted lane | Require it for ever | A removed lane would end its detector's readings. |
