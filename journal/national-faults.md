@@ -266,7 +266,7 @@ The question is whether the promises and the time limits hold at the full number
 The machine is an AMD EPYC VM with 32 cores, 62 GB of memory and 32 GB of disk, and ran nothing else. The options are `--sites 400 --size 0.1 --site-cpus 0-21 --client-cpus 22-31`: 100,000 requests/s, and a hub of 2,000 detectors and 150 neighbors.
 **That is the largest hub that fits.** The processes need 43 GB, because separately started sites share no modules. The sites' files take 25 GB, and a replica's old disk and snapshot 3.5 GB more. Two replicas' volumes were on a second disk, and all were mounted with `discard`.
 
-### Run 18: ae907b88, with the wrong weights
+### Run 18: the source of 8981eb62, with the wrong weights
 
 It found **no wrong answer or loss** in 114,516,877 responses and 697,773 checks of a reading. Neither of run 17's two reports recurred: 63 writes without a majority were refused, and all 12,556,094 packets went to neighbors.
 It exited with 1 because it was ended by hand after 19 scenarios. Its times do not describe the product alone, for the reasons below.
@@ -277,7 +277,7 @@ It exited with 1 because it was ended by hand after 19 scenarios. Its times do n
 | p99 of the healthy sites in those 17 | 43 to 313 ms |
 | The hub's longest gap, in 9 faults of one replica | 0.01 to 0.24 s in 7; **1.3 and 1.6 s** |
 | Healthy sites that kept 95% of their updates | **7,030 of 7,502 cases.** The hub kept 5 to 45% in the first four scenarios. |
-| The hub's epochs in the first 80 s of the load, without a fault of its own | **19** |
+| The hub's epochs in the first 90 s of the load, without a fault of its own | **19** |
 | An erased replica catches up; the whole hub serves after a kill | **238 s; 206 s** |
 
 | Cause | Evidence | Change |
@@ -293,3 +293,51 @@ Run 17 had the same harness and the same handovers, so the first two causes prob
 **Run 17's stray packet was the capture's.** Its socket queued packets before its filter was attached, among them the kernel's resets to the feed's first posts. `tests/verification/harness/test_capture.py` reproduces that. The queue is now emptied before any site starts.
 
 **The erased site's neighbors never used it again.** It has no earlier day, so its [embedding is empty](../docs/model.md#what-a-neighbor-receives). That rule is newer than run 17. The check still expects every edge, so it reports an infinite delay for every fault after `empty-disk`.
+
+### Run 19: 01c8c22b, with the change of ff4881fc
+
+It has the changes of the table above, and lacks the later work on reconnecting clients and on the poll period. It found **no wrong answer or loss** in 89,775,633 responses and 700,070 checks of a reading, but **it missed the time limits by far, and was worse than run 18 in its first half.**
+The load was ended by hand after scenario 13, to leave time for the run on several machines. Scenarios 14 to 19 then ran without requests, so only their checks of stored data count, and the last five did not run. It exited with 1 for that, and because the erased replica had not caught up after 300 s.
+
+| Fault | Healthy sites: failed requests | p99, ms | p99.9, ms | All edges in use, s | The hub's updates, or its longest gap |
+|---|---|---|---|---|---|
+| 1:no-fault | 577,281 of 3,000,360 | 2,179 | 2,406 | Over 120 | 0% |
+| 2:empty-disk | 2,242 of 1,512,649 | 626 | 1,027 | 2.5 | 16% |
+| 3:old-disk | 55,019 of 1,613,685 | 1,897 | 2,013 | 14.8 | 5% |
+| 4:restore | 0 of 2,130,723 | 195 | 503 | 16.3 | 7% |
+| 5:power-loss | 90,685 of 1,073,814 | 1,753 | 1,974 | 7.8 | 12% |
+| 6:kill-tenth | 106,370 of 1,164,724 | 1,897 | 2,013 | 47.3 | 36% |
+| 7:pause-tenth | 572 of 1,519,754 | 987 | 1,718 | 7.1 | 30% |
+| 8:partition | 0 of 2,507,482 | 90 | 173 | 16.2 | 25% |
+| 9:kill-trainer | 0 of 1,305,003 | 37 | 103 | 18.6 | 0.17 s |
+| 10:pause-trainer | 0 of 1,279,227 | 51 | 114 | 96.9 | 0.19 s |
+| 11:isolate-trainer | 0 of 1,534,346 | 114 | 219 | 66.7 | 0.10 s |
+| 12:old-disk-trainer | 0 of 2,245,731 | 237 | 405 | 39.0 | 1.26 s |
+| 13:erase-trainer | 0 of 1,086,520 | 77 | 136 | Over 120 | 0.10 s |
+
+The check's own column of edges is infinite throughout. This one omits the edges from two sites with empty embeddings: the erased one, and one that had only 6 working detectors at that hour.
+After scenario 1, every failure that the checker printed is a timeout at the hub. No worker was killed as hung, and there was one handover as `worker_stalled`. The hub's step thread waited for 0.2 to 0.4 s a second, and once for 0.6, instead of 0.7.
+
+#### Where the time went
+
+There is one machine, so the phases have no percentiles of machines. The shares are of the 15 minutes of the load.
+
+| | Taken | Limit | How the limit is counted |
+|---|---|---|---|
+| The sites' cores | 19.5: servers 13.7, workers 5.8 | About 8.6 | 70 µs a request for a minimal Python server per site on a Xeon's loopback, and 1.6 cores of arithmetic. A request cost 137 µs here, with its virtual link. |
+| A request: p50; p99 | 5.5; 1,860 ms | p50 under 0.5 ms | The median of the quietest scenario was 0.54 ms. |
+| First start, until every site serves | 115 s from the last launch | 64 s | Half of the sites had opened their ports after 43 s, 90% after 55 s, and all after 64 s. The hub's first replica then verified its store, once for each of two receivers, and sent them snapshots. |
+
+| CPUs | Computing | Kernel and sending | Disk | Taken by the host | Idle |
+|---|---|---|---|---|---|
+| The sites' 22 | 64% | 26% | 2% | 2% | 7% |
+| The clients' 10 | 32% | 38% | 3% | 6% | 22% |
+
+**The machine has no slack for this run.** In the first 150 s the sites' CPUs were 1% idle, the host took 14% of the clients', and over 500 threads waited for the disk. The load's start coincides with the hub's change of detectors.
+The generator sent 37% of all requests late. Scenarios 9 to 12 had 11% idle time and lost little to the host, and there every healthy site answered everything and kept its updates.
+
+**The hub's servers are the last to be served.** A replica's three servers shared one session, and so had the weight of one small site. Its main server, which renews the leases, used 0.2 cores and waited for a CPU for 0.35 to 0.75 s a second. A small site's server waited for under 0.12.
+The poll period does not react, since it follows the workers' waits, whose mean was under 0.14. While two replicas carried the clients, the lease ended 12 times in 270 s ([RP25](bugs/bug-rp25-starved-replicas.md)). The erased replica caught up after 308 s, although the first snapshots had taken 70 s without clients.
+
+With three times the weight, for the last 24 s of the load, the two main servers waited for 0.18 to 0.44 s instead of 0.48. So each extra server of a `site run` now starts its own session, which leaves the main server that weight.
+**No run at this size has that change.** What remains is to make the poll period follow the wait of a replica's main server too, and to verify a store once for all receivers, outside the trainer's worker.

@@ -13,3 +13,5 @@ Fix: A worker also counts as starved while its step thread waits for a CPU for a
 Cost: On a machine that is that busy, a step thread in an endless loop causes a handover after 30 s instead of 2.5. A stopped or blocked one waits for no CPU, and is detected as before.
 
 Test: `tests/server/test_worker_supervisor.py::test_worker_is_starved_while_its_step_thread_waits`.
+
+Run 19, which also had other weights, had 1 such handover instead of 22.

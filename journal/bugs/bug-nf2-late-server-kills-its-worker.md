@@ -12,3 +12,5 @@ Fix: A worker does not count as blocked while its socket awaits the server's rea
 Failed attempts: Neither a server that was paused for 0.3 s at a time, nor 30 sites that started on one CPU, reproduced the kill with whole processes. So the cause is shown only by the test.
 
 Test: `tests/server/test_worker_supervisor.py::test_worker_that_waits_for_a_late_server_is_not_hung`.
+
+Run 19 had no such kill, but its servers also had more weight.
