@@ -42,15 +42,37 @@ it woke the server once to be queued and once to be answered, and each wake-up w
 were nearly all answered. The testers' `batch_requests` had gained nothing, since it paused for 4 ms at twice the capacity, where the run queue already delays a server for longer.
 
 The same pause also divides the time. A process gets at most 4 ms of CPU time per period, and a lightly loaded one takes what it needs. No weights are computed. A hub would wait too long under that rule,
-so a server does not pause while a request has been queued for 0.5 s. Its clients then keep their connections.
+so a server does not pause while a request has been queued for 0.35 s. Its clients then keep their connections.
 
 ## The control
 - **The signal** is the step threads' time in the run queue, from `schedstat`. A paused worker, or one that waits for the disk, does not raise it, so it cannot slow other sites (P8).
 - **It is a second late,** since a wait counts only once it has ended. An abrupt overload therefore costs 1 to 2.5 s of neighbors. A quick decrease made that recur every 4 s. So the period falls quickly only once the rate of requests is usual again.
 - **A burst of posts also delays the workers.** The first version told it from a flood by the servers' CPU time. That raised the p99 of 150 equal sites on 3 cores to 45 ms, against 10.6 ms with the rule by the rate of requests. A burst gets at most 4 ms, for up to 8 s.
-- **Other programs can starve the workers too.** Servers that use under a fifth of the CPUs do not pause, since that would only give those programs the time.
+- **Other programs can starve the workers too.** Servers that use under 30% of the CPUs do not pause, since that would only give those programs the time.
+
+## The first version paused too much on an idle machine
+It had been tuned on a busy one. These are three alternating runs of 17aebb9c and 1c37d488 on an otherwise idle 32-vCPU AMD EPYC VM, on which two such regions and a quarter of the national load ran at once.
+The release held 97% of its neighbors up to 10,000 to 14,000 requests/s there.
+
+| Offered | 0.7.0: answers/s | Small sites' neighbors, % | Failed posts | 1c37d488: answers/s | Neighbors, % | Failed posts |
+|---|---|---|---|---|---|---|
+| 10,000 | All, with a mean p99 of 3 to 4 ms | 99.6, 94.7, 99.7 | 0 | 9,971, 9,912, 10,036, with **28 to 61 ms** | 99.3, 98.8, 99.8 | 0 |
+| 14,000 | All | 99.8, 62, 96 | 0 | **13,448, 13,693, 13,901** | 99.5, 99.9, 99.9 | 0 |
+| 18,000 | All | 95, 52, 57 | 0 | 14,206, 16,789, 17,590 | 100, 99.7, 99.3 | 0 |
+| 36,000 | 35,125, 31,746, 31,815 | 2.8, 2.5, 0.2 | 17, 21, 33 | 15,757, 19,098, 18,581 | 100, 99.7, 99.9 | 0 |
+| 72,000 | 42,509, 40,715, 42,349 | 2.7, 1.5, 3.1 | 100, 53, 71 | 14,967, 20,944, 21,344 | 99.6, 96.3, 98.9 | 0 |
+| A quarter of the national load on 4 cores: p99, ms | 125, 34, 31 | 99.7, 99.8, 100 | 0 | **279, 240, 68** | 99.4, 99.6, 99.9 | 0 |
+
+The workers were safe, but it was **a regression below the capacity.** The period stayed long after the clients had connected, or after any short wait. The likely cause is that a hub's worker also waits for other workers,
+which no pause of the servers cures; that run did not record the signal. These changes followed, and were not measured separately:
+
+- The period falls while an eighth of the CPUs is idle. With the quick decrease, that made a heavy overload oscillate (81% of the neighbors), so it falls at a fifth of the rate while the rate of requests is unusual.
+- It exceeds 4 ms only if the workers wait for 45% of their time. Below that, updates give way first.
+- A pause follows three iterations instead of one. A post on a new connection needs about twelve, and a small pool of connections gets three turns.
+- A server does not pause while its clients reconnect, and only briefly while a handshake waits. Its pauses had taken 15 to 37% of the first seconds of a [storm](reconnect-storms.md).
+- A quiet server reports every 2 s, and does not update the period. Reporting each second had cost an idle small site 2 to 3%.
 
 ## Limits
 - Sites share the period only if they have the same user, the same set of CPUs and the same `/dev/shm`. Sites in separate containers protect only their own workers.
-- A container's CPU quota is not read. With a quota of under a fifth of the CPUs that it may use, a site never pauses. That case was not run.
+- A container's CPU quota is not read. A site that is throttled by its quota while the CPUs are idle never pauses. That case was not run.
 - A flood at one site lengthens the latency at the busy sites that share its CPUs, by the period.
