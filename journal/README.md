@@ -32,6 +32,8 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [Checkpoint size](checkpoint-size.md)
 - [The minute's readings](minute-burst.md)
 - [Model compute](model-speed.md)
+- [What a small site costs without requests](small-site-cost.md)
+- [What a large site costs without requests](large-site-cost.md)
 
 ## Processes
 
@@ -45,6 +47,8 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [A supervisor that sites do not depend on](supervisor.md)
 - [The systemd unit](systemd-unit.md)
 - [The history's follower and queue](history-queue.md)
+- [The hub's first start and restart](hub-start.md)
+- [Servers pause while workers starve](poll-period.md)
 
 ## Serving
 
@@ -52,6 +56,8 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [uvloop or an epoll loop in Python](serving-event-loop.md)
 - [Bounding what clients cost](serving-limits.md)
 - [Overload and reconnecting clients](serving-overload.md)
+- [Bounded iterations, and clients that reconnect together](reconnect-storms.md)
+- [Clients that saturate a replica's uplink](saturated-uplinks.md)
 - [The HTTPS path](https-path.md)
 - [The cost of a request in a cold server](cold-requests.md)
 - [Several server processes, and a full site](several-servers.md)
