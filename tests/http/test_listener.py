@@ -315,6 +315,29 @@ def test_post_that_timed_out_during_a_short_pause_is_not_stored(
     assert api.backend.store_call_count == 0
 
 
+@pytest.mark.parametrize(("is_late", "expected_status"), [(True, 503), (False, 200)])
+def test_post_with_a_close_notify_is_stored_only_if_it_is_read_at_once(
+    start_api, monkeypatch, is_late, expected_status
+):
+    monkeypatch.setattr("splitcast.http.handshake_queue.MIN_ABANDONED_AGE_MS", 60_000)
+    monkeypatch.setattr("splitcast.http.handshake_queue.MAX_HALF_CLOSE_DELAY_S", 60)
+    monkeypatch.setattr("splitcast.http.stall_detector.MIN_STALL_S", 60)
+    if not is_late:
+        monkeypatch.setattr("splitcast.server.https_connection.MAX_CLOSED_INPUT_AGE_S", 60)
+    client, counters = (api := start_api(https=True)).connect(), api.server.counters
+    assert client.send_request(encode_request()).status == 200
+    with api.pause_loop():
+        client.socket.sendall(encode_post())
+        client.socket.setblocking(False)
+        with suppress(ssl.SSLWantReadError):
+            client.socket.unwrap()
+        client.socket.shutdown(socket.SHUT_WR)
+        time.sleep(0.05)
+    wait_until(lambda: counters.get_response_count() == 2)
+    assert counters.responses_by_status[503] == (expected_status == 503)
+    assert api.backend.store_call_count == (expected_status == 200)
+
+
 def test_posts_are_ordered_by_their_arrival_in_the_kernel(start_api, https, monkeypatch):
     client = (api := start_api(https)).connect()
     monkeypatch.setattr(api.backend, "store_post", store_post := Mock(wraps=api.backend.store_post))

@@ -139,6 +139,26 @@ def test_queued_request_of_a_half_closed_client_is_answered(start_api, monkeypat
     assert client.read_until_closed() == b""
 
 
+@pytest.mark.parametrize("previous_request", [b"", encode_request()], ids=["alone", "pipelined"])
+def test_post_that_timed_out_in_the_queue_is_not_stored(start_api, monkeypatch, previous_request):
+    """Like a close_notify, the last byte hides from the kernel's times when the post arrived."""
+    monkeypatch.setattr("splitcast.http.handshake_queue.MIN_ABANDONED_AGE_MS", 60_000)
+    monkeypatch.setattr("splitcast.http.stall_detector.MIN_STALL_S", 60)
+    monkeypatch.setattr(request_queue, "MAX_URGENT_COUNT", 0)
+    (client,) = connect_clients(api := start_api(https=False), 1)
+    resume_queue = pause_queue(api)
+    client.socket.sendall(previous_request + encode_post())
+    wait_until(lambda: api.server.limiter.requests.waiting_count)
+    time.sleep(0.2)  # the client's timeout
+    client.socket.sendall(b"\n")
+    wait_until(lambda: api.server.limiter._transfers)
+    client.socket.shutdown(socket.SHUT_WR)
+    resume_queue()
+    assert not previous_request or client.read_response().status == 200
+    assert client.read_response().status == 503
+    assert api.backend.store_call_count == 0
+
+
 def test_input_that_follows_a_queued_request_is_answered_after_it(start_api, https):
     (client,) = connect_clients(api := start_api(https), 1)
     resume_queue = pause_queue(api)

@@ -158,6 +158,10 @@ class HttpConnection(asyncio.Protocol):
             return
         if self._requests.is_active and self._is_idle and not self._may_skip_queue(data):
             self._is_idle, self._is_waiting, self._queued_input = False, True, data
+            if data.startswith(b"GET "):  # saves a system call
+                self._wait_start_time = read_monotonic()
+            else:
+                self._update_wait_start_time()
             self._requests.add_callback(self._authorization, self._answer_queued_input)
             return
         self._answer_plaintext(data)
@@ -178,6 +182,7 @@ class HttpConnection(asyncio.Protocol):
             return
         self._is_waiting = False
         if not self._transport.is_reading():  # further input, or its end, has followed
+            self._record_timeout()
             self._input = data + self._input
             self._process_input()
             return
@@ -185,6 +190,7 @@ class HttpConnection(asyncio.Protocol):
         if self._head and (response := self._head.answer_request(data, read_monotonic())):
             self.write_event(response)
         else:
+            self._record_timeout()
             self._answer_plaintext(data)
 
     def _answer_plaintext(self, data: bytes) -> None:
@@ -280,11 +286,16 @@ class HttpConnection(asyncio.Protocol):
     def _resume_in_turn(self, is_urgent: bool) -> None:
         """Thousands of connections can resume in one iteration, as at the end of a hold."""
         if self._requests.is_active and not is_urgent:
-            self._requests.add_callback(self._authorization, self._resume_processing)
+            self._update_wait_start_time()
+            self._requests.add_callback(self._authorization, self._resume_after_queue)
         else:
             self._resume_processing()
             if self._counters.open_connections >= MIN_CONNECTION_COUNT:
                 self._requests.count_request()
+
+    def _resume_after_queue(self) -> None:
+        self._record_timeout()
+        self._resume_processing()
 
     def _resume_processing(self) -> None:
         self._is_waiting = False
@@ -370,7 +381,7 @@ class HttpConnection(asyncio.Protocol):
         request.has_waited |= self._router.stalls.has_delayed_request(request.arrival_time)
         self._update_wait_start_time()
         self._record_timeout()
-        request.has_waited |= self._has_timed_out
+        request.has_waited |= self._has_timed_out or self._may_have_hidden_timeout()
         # The end of a large body arrives only once this process reads, so its age proves nothing.
         is_large = len(request.body or b"") > MAX_BUFFERED_BODY_BYTES
         request.has_waited |= is_large and self._router.stalls.has_other_servers()
@@ -383,6 +394,10 @@ class HttpConnection(asyncio.Protocol):
         if is_rejected := is_abandoned(client_socket, request.has_waited):
             self._write_response(encode_error_response(AbandonedRequestError()), request)
         return is_rejected
+
+    def _may_have_hidden_timeout(self) -> bool:
+        """Return whether a client that has closed may have waited for longer than it seems."""
+        return False
 
     def _get_client(self) -> WaitingClient | None:
         is_open = not self._transport.is_closing()

@@ -10,6 +10,7 @@ from contextlib import suppress
 from os import write
 from time import CLOCK_BOOTTIME, clock_gettime
 
+from splitcast.http.handshake_queue import INPUT_AGE_RESOLUTION_S
 from splitcast.http.limits import ConnectionLimiter
 from splitcast.http.request_queue import MIN_CONNECTION_COUNT
 from splitcast.http.tls import ServerContexts
@@ -22,6 +23,8 @@ _SLICE_BYTES = 4096
 _MAX_RECORD_BYTES = 16384
 # OpenSSL allocates the announced size of an incomplete ClientHello at once.
 _MAX_CLIENT_HELLO_BUFFER_BYTES = 176 * 1024
+# A post that is read this soon after its connection's last input precedes all later posts.
+MAX_CLOSED_INPUT_AGE_S = INPUT_AGE_RESOLUTION_S / 2
 
 
 class HttpsConnection(HttpConnection):
@@ -158,6 +161,10 @@ class HttpsConnection(HttpConnection):
                 is_answered = isinstance(error, ssl.SSLWantReadError) and self._output.pending
                 if is_answered or context is contexts[-1]:
                     raise
+
+    def _may_have_hidden_timeout(self) -> bool:
+        """The kernel takes a close_notify for input, so a timeout looks like a half-close."""
+        return read_monotonic() - self._wait_start_time > MAX_CLOSED_INPUT_AGE_S
 
     def _encrypt_data(self, data: bytes) -> bytes:
         """Return the pending records and those of `data`. On an error, abort and return none."""
