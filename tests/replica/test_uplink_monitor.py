@@ -82,3 +82,14 @@ def test_replica_that_is_cut_off_limits_nothing(is_connected):
     uplink.round_trip_s, uplink.is_connected = inf, is_connected
     uplink.send_responses(10e6, 1.2)
     assert uplink.send_responses(10e6, 1)[0] == pytest.approx(10e6)
+
+
+def test_only_voter_has_no_limit_between_its_responses():
+    uplink = Uplink(20e6, 0.001)
+    uplink.is_connected = False
+    uplink.send_responses(10e6, 0.1)
+    uplink.send_responses(0, 2)
+    assert uplink.table.send_limit[0] == inf
+    uplink.is_connected = True  # another voter has been added
+    uplink.send_responses(10e6, 0.1)
+    assert uplink.table.send_limit[0] < inf

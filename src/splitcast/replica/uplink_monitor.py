@@ -52,6 +52,7 @@ class UplinkMonitor:
         self._delivered_time = monotonic()  # at which the last of those had been sent
         self._saturation_time = self._full_time = -inf
         self._progress_time = 0.0  # since when the oldest probe is the oldest
+        self._has_links = True  # when a probe was last due; a site's only voter has none
         self._min_round_trip_s = 0.0  # of the link that has acknowledged last
 
     async def run_probes(self) -> None:
@@ -72,7 +73,8 @@ class UplinkMonitor:
         # A probe without new bytes still reveals the loss of an earlier one to TCP.
         if in_flight_bytes > (0 if self._probes else IDLE_FRACTION * self.window_bytes):
             offsets = {link: link.write_probe() for link in self._list_links()}
-            is_cut_off = not offsets or now - self._progress_time > MAX_SILENCE_S
+            self._has_links = bool(offsets)
+            is_cut_off = now - self._progress_time > MAX_SILENCE_S
         if offsets:
             probe = Probe(now, sent_bytes, in_flight_bytes, self._delivered_time, offsets)
             self._probes.append(probe)
@@ -82,7 +84,7 @@ class UplinkMonitor:
         byte_limit = self._delivered_bytes + self.window_bytes
         if now - self._full_time < FULL_WINDOW_MEMORY_S:
             byte_limit = min(byte_limit, sent_bytes + BURST_FRACTION * self.window_bytes)
-        byte_limit = inf if is_cut_off else byte_limit
+        byte_limit = inf if is_cut_off or not self._has_links else byte_limit
         set_send_limit(self._table, byte_limit, self.window_bytes, self._saturation_time)
 
     def _observe_acknowledgments(self, now: float) -> None:
