@@ -158,3 +158,10 @@ def test_link_in_place_of_the_table_is_not_followed(table_directory):
     exchange_sample(table, CpuSample(100.0, 0.9, 100, 0.01, 1.0))
     assert exchange_sample(table, CpuSample(100.5, 0.9, 100, 0.01, 1.0)).period_s > 0
     assert target.stat().st_size == 0
+
+
+def test_row_that_a_full_file_system_has_truncated_is_ignored(table_directory):
+    table = CpuTable({0})
+    exchange_sample(table, CpuSample(100.0, 0.9, 100, 0.01, 1.0))
+    os.truncate(*table_directory.iterdir(), 4096)
+    assert exchange_sample(table, CpuSample(100.5, 0.9, 100, 0.01, 1.0)).period_s > 0

@@ -50,6 +50,7 @@ class CpuTable:
         # The state is newer than the sample if this process has waited for a CPU in between.
         if not -MAX_SAMPLE_AGE_S < now - state.time < MIN_UPDATE_PERIOD_S:
             data = os.pread(self._descriptor, MAX_ROW_COUNT * _SAMPLE.size, _STATE.size)
+            data = data[: len(data) - len(data) % _SAMPLE.size]  # a full tmpfs truncates a write
             samples = np.frombuffer(data).reshape(-1, len(CpuSample._fields))
             state = update_poll_state(state, samples, len(self.cpus), read_idle_s(self.cpus), now)
             os.pwrite(self._descriptor, _STATE.pack(*state), 0)
