@@ -54,6 +54,7 @@ Paths of code are relative to `src/splitcast/`.
 
 This explains the unsteady script of PS21, `sources/mqtt_backlog_at_large_site.py`. Its readings are lost, not late: a failing run had 19,952 of 20,000, no more in the next 30 s, and the drop in the broker's log.
 On two cores without other work it stored all. Its writes then took 0.2 to 1 s, and the queue lasts 1.5 s.
+Beside three busy loops on those cores, on a saturated machine, a write took up to 19 s, and up to 15 s at a649edff, in one run each. Neither stored a whole minute. The fixed code reported 34,476 dropped messages, and a649edff no problem.
 
 ## QL7. A dropped retained message replaces its revision
 
@@ -79,6 +80,7 @@ On two cores without other work it stored all. Its writes then took 0.2 to 1 s, 
 
 ## Leads
 
+- A source's write of a few hundred readings at 20,000 detectors was about 40 times slower on saturated CPUs (QL6). Its cause was not examined.
 - A CSV feed without pages that answers an empty window with a text keeps that gap open, with `source_malformed`. If it also lags by more than the overlap, its readings were over an hour late in process. The error is the documented rule.
 - A feed that omits the classes without vehicles needs `absent_lanes = "zero"` since KJ19's fix, which `--lane-column` cannot state.
 - After a restart, a directory's held copies are no longer linked to their files. Their expiry may then report `source_dropped` although the file is there.
