@@ -3,7 +3,9 @@
 import numpy as np
 import pytest
 
-from tests.history.support import DAY_S, HOUR_S, MONDAY
+from splitcast.history.history import History
+from splitcast.schema.readings import ReadingBlock
+from tests.history.support import DAY_S, HOUR_S, MONDAY, create_parameters
 from tests.history.test_faults import Corridor
 
 
@@ -31,6 +33,24 @@ def test_count_that_freezes_before_midnight_stays_stuck(lead_s, duration_s):
         rows = corridor.select_rows(start, start + duration_s)
         corridor.flow[rows, 3] = corridor.flow[rows.start, 3]
     assert corridor.advance_to(start + HOUR_S) == {"stuck": ["d3"]}
+
+
+@pytest.mark.parametrize("kind", ["fractions", "rounded", "peak_only"])
+def test_divided_hourly_totals_of_a_short_peak_are_no_freeze(kind):
+    distances = np.arange(21 * 24)[:, None] % 24 - 8
+    rates = 2 + np.linspace(9, 13, 8) * np.exp(-((distances / 2.2) ** 2))
+    flows = np.random.default_rng(1).poisson(60 * rates) / 60
+    if kind == "rounded":
+        flows = np.rint(flows)
+    elif kind == "peak_only":
+        flows = np.where(np.abs(distances) <= 1, flows, np.nan)
+    flows, ids = flows.repeat(60, axis=0).astype(np.float32), tuple("abcdefgh")
+    times = MONDAY + 60 * np.arange(len(flows))
+    history = History(create_parameters(interval_s=60, history_days=28), ids)
+    history.add_readings(ReadingBlock(times, ids, {"flow": flows}))
+    rows = slice(14 * 1440, None)
+    is_masked = np.isnan(history.read_usable_rows(times[rows] // 60, "flow"))
+    assert is_masked[flows[rows] >= 10].mean() < 0.02
 
 
 @pytest.mark.xfail(

@@ -145,13 +145,14 @@ def find_hourly_rates(
 def find_freezes(counts: Floats, is_repeat: Booleans, max_length: int) -> tuple[Integers, Integers]:
     """Return the rows and columns of the repeats in a day's exceptional runs of up to max_length.
 
-    Those have at least 4 counts and are longer than the detector's other runs, so a feed of evenly
-    divided totals has none. is_repeat is true where a count equals the previous one.
+    Those have at least 4 large counts, and are over twice as long as the detector's other runs of
+    any count above 0. So a feed of evenly divided totals has none, even if two totals are equal.
+    is_repeat is true where a count equals the previous one.
     """
     rows, columns = np.divmod(
         np.flatnonzero(is_repeat[:-2] & is_repeat[1:-1] & is_repeat[2:]), counts.shape[1]
     )
-    keys = np.sort((columns * len(counts) + rows)[counts[rows, columns] >= MIN_STUCK_COUNT])
+    keys = np.sort((columns * len(counts) + rows)[counts[rows, columns] > 0])
     firsts = np.flatnonzero(np.diff(keys, prepend=-2) != 1)
     lengths = np.diff(firsts, append=len(keys)) + 3
     columns, starts = np.divmod(keys[firsts], len(counts))
@@ -159,7 +160,11 @@ def find_freezes(counts: Floats, is_repeat: Booleans, max_length: int) -> tuple[
     lengths, starts = lengths[order], starts[order]
     usual = columns.searchsorted(columns) + MAX_DAILY_FREEZE_COUNT  # the next longest run
     has_usual = usual < columns.searchsorted(columns, "right")
-    is_freeze = (lengths > lengths.take(usual, mode="clip") * has_usual) & (lengths <= max_length)
+    is_freeze = lengths > 2 * lengths.take(usual, mode="clip") * has_usual
+    is_freeze &= (lengths <= max_length) & (counts[starts, columns] >= MIN_STUCK_COUNT)
+    indexes = np.flatnonzero(is_freeze)  # a detector that counts for a few hours has no other runs
+    is_first = (counts[:, columns[indexes]] > 0) & ~is_repeat[:, columns[indexes]]
+    is_freeze[indexes] = is_first.sum(axis=0) > MAX_DAILY_FREEZE_COUNT
     offsets, runs = np.nonzero(np.arange(max_length)[:, None] < lengths[is_freeze] - 1)
     return starts[is_freeze][runs] + offsets, columns[is_freeze][runs]
 
