@@ -65,12 +65,12 @@ class Site(EngineDriver):
         self.advance_time(count * INTERVAL_S)
         self.post_rows(self.row - count, self.row)
 
-    def encode_live(self):
-        """Return [slot, channel] of the two groups."""
+    def encode_live(self, slot_count=2):
+        """Return [slot, channel] of the first groups."""
         encoding = self.engine.model.create_forecaster().encode_live(
             self.history, get_time(self.row)
         )
-        return arrange_slots(encoding.embeddings, np.True_, 0)[0, :2]
+        return arrange_slots(encoding.embeddings, np.True_, 0)[0, :slot_count]
 
     def encode_past(self, set_count=8):
         """Return the slots by time."""
@@ -230,6 +230,57 @@ def test_restart_within_an_interval_gives_its_time_no_second_value():
     assert sorted(after[:, :2].any(axis=1)) == [False, True]
     site.advance_rows(1)
     assert site.encode_live().all()
+
+
+@pytest.mark.parametrize("is_sent_again", [False, True])
+def test_time_of_a_restart_gets_no_second_value_in_training(is_sent_again):
+    site = Site()
+    site.advance_rows(1)
+    row = site.row
+    site.run_steps()
+    assert site.encode_live().all()
+    site.flows[row - 1, 0] *= 1.3
+    site.restart()
+    if is_sent_again:
+        site.encode_live()
+    site.advance_rows(1)
+    site.replace_model()
+    site.advance_rows(23)
+    assert not all(site.encode_time(row))
+
+
+@pytest.mark.parametrize("is_disconnected", [False, True])
+def test_change_of_the_sent_groups_gives_the_live_time_no_second_value(is_disconnected):
+    site = Site()
+    site.advance_rows(1)
+    before = site.encode_live()
+    site.run_steps()
+    site.flows[site.row - 1, 0] *= 1.3
+    site.post_rows(site.row - 1, site.row)
+    options = site.engine.options
+    if is_disconnected:
+        entry = replace(site.manifest.sites["a"], neighbors=())
+        manifest = replace(site.manifest, sites=site.manifest.sites | {"a": entry})
+        site.engine.reconfigure(manifest, site.history, options, site.now)
+        site.run_steps()
+    else:
+        site.manifest = replace(
+            create_manifest({"a": 9, "b": 3}), parameters=site.manifest.parameters
+        )
+        site.ids, site.flows = (
+            site.manifest.sites["a"].detectors,
+            site.flows[:, [*range(6), 3, 4, 5]],
+        )
+        site.history = History(site.manifest.parameters, site.ids)
+        site.post_rows(0, site.row)
+    site.engine.reconfigure(site.manifest, site.history, options, site.now)
+    site.run_steps()
+    after = site.encode_live(slot_count=3)
+    changed, unchanged = (
+        after[np.abs(after - before[slot])[:, 2:].max(axis=1).argmin()] for slot in (SLOT, 1 - SLOT)
+    )
+    assert np.abs(unchanged - before[1 - SLOT]).max() < 0.03
+    assert np.abs(changed - before[SLOT])[2:].max() < 0.03 and not changed[:2].any()
 
 
 def test_time_that_was_sent_live_before_a_restart_is_not_sent_again():

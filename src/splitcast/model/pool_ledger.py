@@ -184,7 +184,7 @@ class PoolLedger:
         self._digest_tables[f"{_DIGEST_PREFIX}{chunk_index}"] = freeze_array(table)
         self._replace_state()
 
-    def set_versions(self, chunk_index: int, versions: Integers) -> None:
+    def set_versions(self, chunk_index: int | Literal["former"], versions: Integers) -> None:
         """Like `set_digests`, for `list_live_versions`."""
         self._digest_tables[f"{_VERSION_PREFIX}{chunk_index}"] = freeze_array(versions)
         self._replace_state()

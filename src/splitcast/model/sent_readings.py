@@ -56,7 +56,7 @@ class SentReadings:
     def __init__(self, chunk: ChunkLayout, index: int, ledger: PoolLedger) -> None:
         self._chunk, self._index, self._ledger = chunk, index, ledger
         self._hashes = np.array([*map(hash_name, chain(*chunk.groups))], np.int64)
-        self._key = int(np.bitwise_xor.reduce(self._hashes // np.arange(1, len(self._hashes) + 1)))
+        self._key = _compute_key(self._hashes)
         self.held_pools = HeldPools(self._key, index, ledger)
         self.load_table({})
 
@@ -79,21 +79,23 @@ class SentReadings:
         self._newest_origin = 0
         self._newest_digests: list[Integers] = []  # of its versions; _UNKNOWN where none was sent
         self._inherited_count = 0  # of the first of those, which an earlier process has sent
+        # An origin whose live versions only an earlier process knew, and the columns that it had.
+        self._inherited_origin: tuple[int, Booleans] | None = None
         self._compared_versions: dict[int, int] = {}  # by the id of each source block
 
-    def load_versions(self, tables: Sequence[Integers]) -> None:
-        """Each of `tables` has a chunk's key, its newest origin and that origin's digests."""
-        for table in tables:
-            if table[0] == self._key:
-                self._newest_origin = int(table[1])
-                self._newest_digests = [*table[2:].reshape(-1, len(self._hashes))]
-                self._inherited_count = len(self._newest_digests)
-                self._ledger.set_versions(self._index, table)
+    def load_versions(self, columns: Mapping[int, Integers]) -> None:
+        """`columns` is a result of `split_versions`. The chunks may have changed since."""
+        if (table := build_version_table(columns, self._hashes)) is not None:
+            self._newest_origin = int(table[1])
+            self._newest_digests = [*table[2:].reshape(-1, len(self._hashes))]
+            self._inherited_count = len(self._newest_digests)
+            self._ledger.set_versions(self._index, table)
 
     def adopt_versions(self, previous: "SentReadings") -> None:
         """`previous` is the record of a replaced model's chunk with the same groups."""
         self._last_origin, self._versions = previous._last_origin, previous._versions
         self._features, self._inherited_count = previous._features, previous._inherited_count
+        self._inherited_origin = previous._inherited_origin
         self.held_pools.adopt_rows(previous.held_pools)
         if np.array_equal(self._table, previous._table):  # only new blocks need their digests
             self.sealed_time = previous.sealed_time
@@ -126,6 +128,7 @@ class SentReadings:
             if self._last_origin is None:  # the versions of the unsealed times are lost
                 starts = np.where(has_digests, self._table[1] + 1, _NEVER)
                 self._ledger.block_pools(self._index, starts, origin)
+                self._inherited_origin = (origin, has_digests) if last_origin >= origin else None
             if target != self.sealed_time or any(map(self._may_have_changed, blocks)):
                 starts = self._replace_table(history, target)
                 if (is_changed := has_digests & (starts != _NEVER)).any():
@@ -225,6 +228,10 @@ class SentReadings:
     def _seal_versions(
         self, history: SiteHistory | History, sealed_time: int, find_exposed: ExposureTest
     ) -> None:
+        if self._inherited_origin and self._inherited_origin[0] <= sealed_time:
+            (origin, is_inherited), self._inherited_origin = self._inherited_origin, None
+            starts = self._fill_columns(origin)
+            self._ledger.block_pools(self._index, starts, starts + is_inherited)
         keys = sorted(key for key in self._versions if key[0] <= sealed_time)
         if not keys:
             return
@@ -261,6 +268,35 @@ def split_tables(tables: Sequence[Integers]) -> dict[int, Integers]:
     return {int(column[0]): column for table in tables for column in table.T}
 
 
+def split_versions(
+    tables: Sequence[Integers], digest_tables: Sequence[Integers]
+) -> dict[int, Integers]:
+    """Return the newest origin and the digests of its versions, by the hash of each detector.
+
+    Each of `tables` has the key of one of `digest_tables`, that origin, and [version, column].
+    """
+    hashes_by_key = {_compute_key(table[0]): table[0] for table in digest_tables}
+    columns: dict[int, Integers] = {}
+    for table in tables:
+        if (hashes := hashes_by_key.get(int(table[0]))) is not None:
+            rows = np.vstack([np.full(len(hashes), table[1]), table[2:].reshape(-1, len(hashes))])
+            columns.update(zip(hashes.tolist(), rows.T, strict=True))
+    return columns
+
+
+def build_version_table(columns: Mapping[int, Integers], hashes: Integers) -> Integers | None:
+    """Return the saved table of the detectors `hashes`, from a result of `split_versions`."""
+    found = {index: columns[key] for index, key in enumerate(hashes.tolist()) if key in columns}
+    if not found:
+        return None
+    origin = max(column[0] for column in found.values())
+    found = {index: column[1:] for index, column in found.items() if column[0] == origin}
+    digests = np.full((max(map(len, found.values())), len(hashes)), _UNKNOWN, np.int64)
+    for index, column in found.items():
+        digests[: len(column), index] = column
+    return np.concatenate([[_compute_key(hashes), origin], digests.ravel()])
+
+
 def build_former_table(columns: Mapping[int, Integers], sent_ids: Iterable[str]) -> Integers | None:
     """Return the columns of the detectors that are in no chunk, until all their days are expired.
 
@@ -275,6 +311,10 @@ def build_former_table(columns: Mapping[int, Integers], sent_ids: Iterable[str])
     ]
     kept = [column for column in former if len(column) == len(former[0])]
     return np.stack(kept, 1) if kept else None
+
+
+def _compute_key(hashes: Integers) -> int:
+    return int(np.bitwise_xor.reduce(hashes // np.arange(1, len(hashes) + 1)))
 
 
 def _is_repetition(version: _LiveVersion, labels: Integers, digests: Integers) -> bool:

@@ -19,7 +19,12 @@ from splitcast.model.pool_ledger import (
     list_held_pools,
     list_live_versions,
 )
-from splitcast.model.sent_readings import build_former_table, split_tables
+from splitcast.model.sent_readings import (
+    build_former_table,
+    build_version_table,
+    split_tables,
+    split_versions,
+)
 from splitcast.model.site_layout import SiteLayout
 from splitcast.protocol.messages import EMBEDDING_SIZE
 from splitcast.schema.arrays import Booleans, Floats, Integers
@@ -63,7 +68,8 @@ class SplitNetwork:
 
     def load_sent_state(self, state: Mapping[str, Integers]) -> None:
         self.ledger.load_state(state)
-        columns, versions = split_tables(list_digest_tables(state)), list_live_versions(state)
+        tables = list_digest_tables(state)
+        columns, versions = split_tables(tables), split_versions(list_live_versions(state), tables)
         held_tables = list_held_pools(state)
         for gatherer in self._gatherers:
             gatherer.sent_readings.load_table(columns)
@@ -72,6 +78,8 @@ class SplitNetwork:
         sent_ids = (name for chunk in self.layout.chunks for name in chain(*chunk.groups))
         if (table := build_former_table(columns, sent_ids)) is not None:
             self.ledger.set_digests("former", table)
+            if (version_table := build_version_table(versions, table[0])) is not None:
+                self.ledger.set_versions("former", version_table)
 
     def adopt_live_versions(self, previous: "SplitNetwork") -> None:
         """Take over the unsaved record of each chunk that the replaced model also has."""
