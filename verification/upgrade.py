@@ -26,6 +26,7 @@ from verification.upgrade_client import (
     SiteClient,
     compute_resumption_time,
     list_fields,
+    wait_until_resumed,
 )
 
 NEW_CHECKOUT = Path(__file__).parents[1]
@@ -112,8 +113,13 @@ def check_mixed_edges(
                     f"{label} applies the gradients of {name}",
                     (counts, neighbor),
                 )
+    deadlines = {
+        client.site_id: client.wait_for_origin(upgraded[client.site_id])
+        for client in clients
+        if any(name == client.site_id for _, name, _ in withheld_edges)
+    }
     for client, name, label in withheld_edges:
-        time.sleep(max(upgraded[name] - time.time(), 0))
+        time.sleep(max(deadlines[name] - time.time(), 0))
         missing = client.get_json("/v1/forecast")["missing_neighbors"]
         checks.expect(name not in missing, f"{label} uses {name}", missing)
 
@@ -133,7 +139,7 @@ def upgrade_sites(checks, clients, old, new, restart_site) -> None:
             old.run_command(f"site backup {client.directory} {client.site_id}-old.zip")
             restart_site(client)
             wait_until(client.get_mode, description=f"{client.site_id} does not serve")
-            upgraded[client.site_id] = compute_resumption_time()
+            upgraded[client.site_id] = 0 if old.has_sent_digests else compute_resumption_time()
             check_mixed_edges(checks, clients, upgraded, old, new)
     for client in clients:
         name = client.site_id
@@ -180,8 +186,7 @@ def check_operators(checks: Checks, old: Installation, new: Installation) -> Non
             checks.expect(not lost_keys, f"an old backup restores into {target}", lost_keys[:3])
             with client.run_traffic():
                 start_site(new, client.site_id, client.directory)
-                for other in clients:
-                    other.wait_until_resumed()
+                wait_until_resumed(clients)
             checks.expect(not client.errors, f"{target}: no step goes backward", client.errors[:3])
         upgrade_commands.check_site_commands(checks, new, clients, wait_until_joint)
 

@@ -25,6 +25,8 @@ INTERVAL_S = 60
 HISTORY_DAYS = 8  # an embedding needs an earlier day of today's type, on a weekend too
 HISTORY_START = int(time.time()) // 60 * 60 - (HISTORY_DAYS + 1) * 86_400
 RESUMPTION_TIMEOUT_S = 4  # after the start of the next interval
+ORIGIN_TIMEOUT_S = 5.5  # likewise
+DELIVERY_TIMEOUT_S = 1.5  # from a new origin to its use by a neighbor: 3 steps
 
 
 @dataclass
@@ -52,6 +54,11 @@ class Installation:
         """Sites connect only to neighbors with the same one."""
         script = "from splitcast.protocol.messages import WIRE_VERSION; print(WIRE_VERSION)"
         return int(subprocess.check_output([self.checkout / ".venv/bin/python", "-Bc", script]))
+
+    @cached_property
+    def has_sent_digests(self) -> bool:
+        """An upgrade from a release without them withholds the current interval."""
+        return (self.checkout / "src/splitcast/model/reading_digests.py").exists()
 
     def _open_process(self, arguments: str, **options) -> subprocess.Popen:
         command = [self.checkout / ".venv/bin/python", "-m", "splitcast", *shlex.split(arguments)]
@@ -124,19 +131,25 @@ class SiteClient:
     def get_mode(self) -> str | None:
         return self.get_json("/v1/forecast").get("mode")
 
-    def wait_until_resumed(self) -> None:
-        """Wait for `joint` after an upgrade or a restore, which may withhold the current interval.
+    def wait_for_origin(self, resumption_time: float) -> float:
+        """Wait for the origin of a `compute_resumption_time`. Return when neighbors must use it.
 
-        Every edge must be fresh within the usual timeout, and used once that interval has ended.
+        Without a new reading, the origin moves up to 5 s after the start of its interval.
         """
+        origin = resumption_time - RESUMPTION_TIMEOUT_S
 
-        def is_connected() -> bool:
-            neighbors = self.get_json("/v1/status").get("neighbors", {}).values()
-            return bool(neighbors) and all(item["state"] == "fresh" for item in neighbors)
+        def has_origin() -> bool:
+            text = self.get_json("/v1/forecast").get("origin")
+            return bool(text) and datetime.fromisoformat(text).timestamp() >= origin
 
-        wait_until(is_connected, description=f"{self.url} has a stale edge")
-        timeout_s = compute_resumption_time() - time.time()
-        wait_until(lambda: self.get_mode() == "joint", timeout_s, f"{self.url} is not joint")
+        timeout_s = origin + ORIGIN_TIMEOUT_S - time.time()
+        wait_until(has_origin, timeout_s, f"{self.url} keeps its origin")
+        print(f"{self.site_id} has its origin after {time.time() - origin:.1f} s")
+        return max(resumption_time, time.time() + DELIVERY_TIMEOUT_S)
+
+    def has_fresh_edges(self) -> bool:
+        neighbors = self.get_json("/v1/status").get("neighbors", {}).values()
+        return bool(neighbors) and all(item["state"] == "fresh" for item in neighbors)
 
     def describe_traffic(self) -> str:
         return (
@@ -202,6 +215,19 @@ class SiteClient:
 def compute_resumption_time() -> float:
     """Return the Unix time by which a site that has just begun to serve must send embeddings."""
     return (time.time() // INTERVAL_S + 1) * INTERVAL_S + RESUMPTION_TIMEOUT_S
+
+
+def wait_until_resumed(clients: list[SiteClient]) -> None:
+    """Wait for `joint` after an upgrade or a restore, which may withhold the current interval.
+
+    Every edge must be fresh within the usual timeout, and used once that one interval has ended.
+    """
+    for client in clients:
+        wait_until(client.has_fresh_edges, description=f"{client.url} has a stale edge")
+    deadline = compute_resumption_time()
+    for client in clients:
+        description = f"{client.url} is not joint"
+        wait_until(lambda x=client: x.get_mode() == "joint", deadline - time.time(), description)
 
 
 def list_fields(client: SiteClient) -> set[str]:

@@ -9,7 +9,13 @@ from dataclasses import replace
 from pathlib import Path
 
 from tests.support.cluster import reserve_ports, wait_until
-from verification.upgrade_client import Checks, Installation, SiteClient, list_fields
+from verification.upgrade_client import (
+    Checks,
+    Installation,
+    SiteClient,
+    list_fields,
+    wait_until_resumed,
+)
 
 # The example of docs/client.md. Its arguments are two tokens, a reading's time, and the URLs.
 CLIENT_SCRIPT = """
@@ -132,8 +138,7 @@ def check_replicas(checks: Checks, old: Installation, new: Installation) -> None
             restart_sites(new, replicas[:2])
             wait_until(lambda: all(each.get_mode() for each in replicas), description="no answer")
             restart_sites(new, [neighbor])
-            for client in (*replicas, neighbor):
-                client.wait_until_resumed()
+            wait_until_resumed([*replicas, neighbor])
         for client in replicas:
             expected |= client.acknowledged
         for client in replicas:

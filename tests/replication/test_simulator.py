@@ -222,7 +222,7 @@ def test_successor_serves_nothing_older_than_a_renewal_whose_grants_were_lost(in
     served = set()
     while max(served, default=(0,))[0] <= publication.step:
         site.run_next_event()
-        assert site.time < 10
+        assert site.time < 5.5  # the old trainer's lease of 0.8 s, and at most two steps
         if (leader := site.find_leader()) in others and (
             active := leader.core.node.leader.leases.active
         ):
