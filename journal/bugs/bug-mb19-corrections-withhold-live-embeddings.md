@@ -14,3 +14,6 @@ With `--rate 100` on 2 cores of a busy machine, the longest gaps of `joint` were
 
 **Test.** tests/engine/test_sent_values.py: `test_pool_is_sent_although_an_old_reading_changes_in_every_interval` and the three tests after it.
 After a restart, `test_change_of_one_detector_gives_no_time_a_second_value` now accepts a live row with the same expectations and zeros as its learned channels.
+
+**Independent check** by the tester `held`, a model. The old test took zeros in two channels for a second value, although they reveal nothing. The new one compares every nonzero channel with the same tolerance, so it is as strict.
+With corrections every few seconds and 20 faults of the trainer, none of 760 captured live embeddings was empty, and each of their 8 times had one set of expectations (`held/corrections_under_faults.py`).

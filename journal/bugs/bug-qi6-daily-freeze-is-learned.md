@@ -10,7 +10,7 @@ Found by the independent tester `loops`, a model, with `loops/daily_freeze_is_le
 
 **Cost.** On PEMS08 with hourly totals that are divided evenly, at a tenth of its traffic, 1.5 to 2.4% of 17 days are masked, where 0.7.0 masks 0.03%. Most of that is not from this rule: without it, the share is 1.3 to 1.8%.
 
-**Short freezes.** The rate of repeats also omits a detector's runs of at least 4 counts of 10 or more, if they are longer than its fourth longest run of that day. That needs no proof, so it covers the start of a freeze just before midnight. Evenly divided totals have no such run.
+**Short freezes.** The rate of repeats also omits a detector's runs of at least 4 counts of 10 or more, if they are over twice as long as its fourth longest run of that day ([QM2](bug-qm2-divided-totals-are-masked.md); the table predates that). That needs no proof, so it covers the start of a freeze just before midnight. Evenly divided totals have no such run.
 These are the masked shares of the last 17 of 50 days, at up to 150 detectors:
 
 | Flows | Before | After |
@@ -20,7 +20,7 @@ These are the masked shares of the last 17 of 50 days, at up to 150 detectors:
 | LUZERN; AMSTERDAM | 0.285%; 0.036% | The same |
 | PEMS08 with divided hourly totals; at a tenth of its traffic | 0.121%; 0.031% | The same |
 
-The 36 newly masked readings of PEMS04 and PEMS08 are of one detector in each, which repeats a count of 29 or 62 for about an hour or more. No backtest was run. A day's summary of 160 detectors takes 0.36 instead of 0.32 ms at 5 minutes, and no longer at 1 minute.
+The 36 newly masked readings of PEMS04 and PEMS08 are of one detector in each, which repeats a count of 29 or 62 for about an hour or more. A later backtest on PEMS08 had the same MAE within 0.01 (`held/FINDS.md`). A day's summary of 160 detectors takes 0.36 instead of 0.32 ms at 5 minutes, and no longer at 1 minute.
 
 **Still open.** A daily freeze at a speed site. The same rule there would mask a sensor that holds its last speed on every empty night, as in QI4, and without flows nothing tells the two apart. It was not measured.
 

@@ -32,3 +32,6 @@ Test: `tests/replica/test_replica.py::test_step_of_a_wrong_wall_clock_does_not_e
 `tests/replication/test_simulator.py::test_successor_serves_the_newest_forecast_of_the_last_step`,
 `test_successor_serves_no_step_that_is_older_than_a_renewal`, and
 `test_successor_serves_nothing_older_than_a_renewal_whose_grants_were_lost`. That replaces an expected failure which required the lost forecast itself.
+
+Independent check by the tester `held`, a model: The old test was wrong, since no successor can serve a forecast that only the old trainer had. The new one forbids every older forecast.
+It allowed 5.8 s until the successor serves, where the old one allowed no wait after the election. The limit is now 1.3 s after the renewal, of which the old lease takes 0.8 s. The three cases take 1.03 to 1.08 s.

@@ -17,3 +17,6 @@ Only a private copy would end both. It would make the whole history resident, 0.
 **Cost.** Each save reads its file once more. Without damage or a major fault, a pass makes two system calls per block, at most every 5 s.
 
 **Test.** tests/worker/test_history_queue.py: `test_damage_to_a_mapped_file_gets_no_checksum`. The script is `blocks/damage_during_run_is_kept.py`.
+
+**Independent check** by the tester `held`, a model. The old test was not wrong, and the new one is as strict: its case `write` is the former expected failure, and `none` keeps the part that is open.
+It sets the pauses to 0 and simulates the major fault, so it checks neither the delay nor the kernel's behavior.
