@@ -171,6 +171,19 @@ def test_site_without_neighbors_keeps_the_digests_for_their_return(is_corrected)
     assert sorted(is_sent.sum(axis=0) > 20) == [not is_corrected, True]
 
 
+def test_new_block_at_the_address_of_a_former_one_is_compared(monkeypatch):
+    monkeypatch.setattr("splitcast.model.sent_readings.id", lambda _: 0, raising=False)
+    site = Site()
+    before = site.encode_past()
+    site.flows[DAY_ROWS : 2 * DAY_ROWS, 0] *= 1.3
+    site.history = History(site.manifest.parameters, site.ids)
+    site.post_rows(0, site.row)
+    site.replace_model()
+    after = site.encode_past()
+    first, second = (np.array([item[time] for time in before]) for item in (before, after))
+    assert np.abs(second - first)[second.any(axis=2)].max() < 0.03
+
+
 def test_pools_of_a_release_without_digests_are_not_sent_again():
     site = Site()
     sent_times = [time for time, slots in site.encode_past().items() if slots.any()]

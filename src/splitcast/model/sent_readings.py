@@ -13,6 +13,7 @@ Two values of one pool and time would differ by those members alone. So one chun
   The versions of the newest origin are also saved, since the next process may send it live too.
 """
 
+import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import chain
 from typing import NamedTuple
@@ -81,7 +82,7 @@ class SentReadings:
         self._inherited_count = 0  # of the first of those, which an earlier process has sent
         # An origin whose live versions only an earlier process knew, and the columns that it had.
         self._inherited_origin: tuple[int, Booleans] | None = None
-        self._compared_versions: dict[int, int] = {}  # by the id of each source block
+        self._compared_versions: dict[weakref.ref[History], int] = {}  # by source block
 
     def load_versions(self, columns: Mapping[int, Integers]) -> None:
         """`columns` is a result of `split_versions`. The chunks may have changed since."""
@@ -114,7 +115,7 @@ class SentReadings:
         present = min(origin, latest + grid.interval_s)
         target = present - SEALED_AGE_S - (present - SEALED_AGE_S - phase_s) % HOUR_S
         blocks = [history.blocks[item.block_index] for item in self._chunk.sources]
-        versions = {id(block): block.version for block in blocks}
+        versions = {weakref.ref(block): block.version for block in blocks}
         sealed_time = int(self._table[1].max())
         if latest + grid.interval_s >= sealed_time:  # it goes back only with a deletion
             target = max(target, sealed_time)
@@ -171,7 +172,7 @@ class SentReadings:
         return np.where(is_held, previous, features), is_withheld & ~is_held
 
     def _may_have_changed(self, block: History) -> bool:
-        version = self._compared_versions.get(id(block))
+        version = self._compared_versions.get(weakref.ref(block))
         return version is None or block.has_changed_before(self.sealed_time, version)
 
     def _save_version(self, digests: Integers) -> None:

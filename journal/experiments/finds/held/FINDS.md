@@ -39,6 +39,8 @@ All were found on 01c8c22b, with real processes, and **all are fixed**. Every sc
 
 ## Leads that were not tried
 
+- A feed of hourly totals that are divided into minutes has the flag `stuck`, without a mask, whenever its newest reading ends an hour (`divided_totals_are_masked.py --whole-hour`, in 0.7.0 too).
+  `history/feed_health.py` flags every hour of one value on purpose, but a feed that posts whole hours would have that flag after each post.
 - WK13, WK15 and MB20 were only read. No script restarts a real worker during an undo.
 - After a deletion that is never undone, at a block whose feed does not return, `state/history/*.former` stays. Each start then postpones the saves of the screening file for 30 minutes.
 - A successor that waits for its first step because of RP19's fix was not timed at a large site. The faults above are unlikely to have hit the round trip in which that happens.
