@@ -53,6 +53,19 @@ def test_divided_hourly_totals_of_a_short_peak_are_no_freeze(kind):
     assert is_masked[flows[rows] >= 10].mean() < 0.02
 
 
+@pytest.mark.parametrize("interval_s", [60, 300])
+def test_one_divided_hourly_total_has_no_flag_but_a_longer_run_has(interval_s):
+    ids, row_count = tuple("abcdefgh"), HOUR_S // interval_s
+    totals = np.random.default_rng(1).poisson(3000, (14 * 24, len(ids)))
+    totals[-1, 1:] = totals[-2, 1:] + 1
+    totals[-1, 0] = totals[-2, 0]
+    flows = (totals / row_count).repeat(row_count, axis=0).astype(np.float32)
+    times = MONDAY + interval_s * np.arange(len(flows))
+    history = History(create_parameters(interval_s=interval_s, history_days=28), ids)
+    history.add_readings(ReadingBlock(times, ids, {"flow": flows}))
+    assert history.get_detector_flags(MONDAY + 14 * DAY_S) == {"stuck": ["a"]}
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="QI6: a speed's stuck runs raise the rate of repeats"
 )

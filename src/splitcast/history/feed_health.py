@@ -15,7 +15,12 @@ from splitcast.history.screening.causes import CAUSE_NAMES, Cause, Causes
 from splitcast.history.screening.closures import UNDECIDED_ZEROS_S
 from splitcast.history.screening.faults import MIN_STUCK_COUNT
 from splitcast.history.screening.occupancy import find_undecided_columns
-from splitcast.history.screening.rules import STOPPED_EVIDENCE, UNKNOWN_NOISE, UNUSUAL_ZERO_EVIDENCE
+from splitcast.history.screening.rules import (
+    MIN_DIVIDED_REPEAT_RATE,
+    STOPPED_EVIDENCE,
+    UNKNOWN_NOISE,
+    UNUSUAL_ZERO_EVIDENCE,
+)
 from splitcast.history.screening.shifts import Shift
 from splitcast.history.screening.speeds import count_stuck_rows, find_steady_queues
 from splitcast.schema.arrays import Booleans, Floats, Integers
@@ -65,6 +70,11 @@ class FeedHealth:
             is_closed &= ~mark_periods(screener.periods, "closure", origin_row, len(is_closed))
         # A constant that is usual for its detector is not masked, but still deserves a look.
         is_constant = (run[0] > 0) & (run == run[0]).all(axis=0)
+        if is_constant.any() and (reference := screener.state.reference):
+            # One evenly divided hourly total is no constant, so such a feed needs one more row.
+            repeat_rates = reference.repeat_rate[(origin - interval_s) % DAY_S // HOUR_S]
+            [previous] = readings.targets.read_rows(range(run_rows.start - 1, run_rows.start))
+            is_constant &= (previous == run[0]) | ~(repeat_rates > MIN_DIVIDED_REPEAT_RATE)
         observed_days = readings.get_observed_days()
         is_stopped = IS_STOP_CAUSE[newest] & (screener.state.zero_evidence >= STOPPED_EVIDENCE)
         is_stopped &= screener.state.closed_rows == NO_ROW

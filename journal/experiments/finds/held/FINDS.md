@@ -29,6 +29,15 @@ All were found on 01c8c22b, with real processes, and **all are fixed**. Every sc
 - **Cause:** `load_versions` (`model/sent_readings.py`) found the saved versions only for an unchanged chunk.
 - **Repeated:** 2 of 2. **Script:** `recent_correction_gives_second_value.py --add-detector`
 
+## QM4. Divided hourly totals are flagged `stuck` at the end of each hour (rank 2)
+
+- **Class:** Wrong flag, in 0.7.0 too. **Promises:** I52, F36.
+- **Trigger:** Plain use. Hourly totals are divided into minutes, and the newest reading ends an hour.
+- **Expected:** No flag. **Got:** All 8 detectors are `stuck`, and the status says that their readings are masked, which they are not.
+- **Control:** A busy road whose readings end 10 minutes earlier has no flag.
+- **Cause:** `history/feed_health.py` flagged every hour of one value.
+- **Repeated:** 3 of 3, and 1 of 1 on 0.7.0. **Script:** `divided_totals_are_masked.py --whole-hour`
+
 ## Checked without a find
 
 - **Held pools:** One detector's past was corrected every few seconds while the trainer of 3 replicas was killed, stopped or paused 20 times. None of 760 captured live embeddings was empty, and each of their 8 times had one set of expectations (`corrections_under_faults.py`).
@@ -39,8 +48,6 @@ All were found on 01c8c22b, with real processes, and **all are fixed**. Every sc
 
 ## Leads that were not tried
 
-- A feed of hourly totals that are divided into minutes has the flag `stuck`, without a mask, whenever its newest reading ends an hour (`divided_totals_are_masked.py --whole-hour`, in 0.7.0 too).
-  `history/feed_health.py` flags every hour of one value on purpose, but a feed that posts whole hours would have that flag after each post.
 - WK13, WK15 and MB20 were only read. No script restarts a real worker during an undo.
 - After a deletion that is never undone, at a block whose feed does not return, `state/history/*.former` stays. Each start then postpones the saves of the screening file for 30 minutes.
 - A successor that waits for its first step because of RP19's fix was not timed at a large site. The faults above are unlikely to have hit the round trip in which that happens.

@@ -1,7 +1,7 @@
 """QM2: the peak hours of a quiet road are `stuck` if its hourly totals are divided evenly.
 
 Only its peak hours have 10 or more vehicles per minute. With --control, the road is busy all day.
-With --whole-hour, the readings end with an hour, which gives that flag on either road.
+QM4: with --whole-hour, the readings end with an hour, which gave that flag on either road.
 """
 
 import sys
