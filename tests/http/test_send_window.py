@@ -56,6 +56,24 @@ def test_events_wait_beyond_the_reserve(api):
     assert client.stream.readline() == b"event: forecast\n"
 
 
+def test_stream_that_missed_an_event_precedes_those_that_got_it(api):
+    def publish_one_event(origin):
+        with api.pause_loop():
+            set_send_limit(api.table, sum(api.table.sent_bytes) + 1, 0, -inf)
+            api.backend.forecast = build_forecast(origin=origin)
+        (ready,), _, _ = select.select(sockets, [], [], 30)
+        wait_until(lambda: api.server.limiter.window.is_reserve_full)
+        ready.recv(1 << 20)
+        return sockets.index(ready)
+
+    clients = [api.connect() for _ in range(3)]
+    for client in clients:
+        client.send_request(encode_request("/v1/forecast/stream"))
+        assert b"event: forecast\n" in [client.stream.readline() for _ in range(3)]
+    sockets = [client.socket for client in clients]
+    assert sorted(publish_one_event(60 * number) for number in (1, 2, 3)) == [0, 1, 2]
+
+
 @pytest.mark.parametrize(("saturation_age_s", "expected_count"), [(0, 3), (1, 6), (inf, 8)])
 def test_saturated_uplink_has_few_downloads_at_a_time(api, saturation_age_s, expected_count):
     api.backend.forecast = build_large_forecast()

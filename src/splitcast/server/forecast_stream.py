@@ -67,7 +67,6 @@ class EventStream:
     source: EventSource
     min_interval_s: float
     grant: Grant | None = None  # None after a change of the tokens
-    is_rate_limited: bool = False
     content: object = None  # `_identify_content` of the last one that was compared with `version`
     version: Hashable = None  # of the last event
     event_time: float = -inf  # of the last forecast event
@@ -88,7 +87,6 @@ class EventStream:
             try:
                 if grant is None or may_be_invalid:
                     grant = self.grant = self.authorize()
-                    self.is_rate_limited = grant.bucket is not None
                 if is_due and (version := self.source.get_version(forecast)) is not None:
                     if version == self.version:
                         self.content, self.rate_deadline = content, inf
@@ -148,7 +146,7 @@ class StreamHub:
         """
         self._backend, self._get_hold, self._wait_for_hold = backend, get_hold, wait_for_hold
         self._awaited_hold: asyncio.Future[None] | None = None
-        self._streams: dict[EventSink, EventStream] = {}  # those with a rate limit by event_time
+        self._streams: dict[EventSink, EventStream] = {}  # by event_time
         self._unvisited: deque[EventSink] = deque()  # of the present pass; new streams first
         self._pass_content: object = None  # at the start of the present pass
         self._pass_time = 0.0  # of the next pass, unless the content changes before
@@ -222,8 +220,8 @@ class StreamHub:
                 self._pass_time = min(self._pass_time, now + POLL_INTERVAL_S)
                 if stream.preparation and stream.preparation is not previous:
                     stream.preparation.add_done_callback(partial(self._finish_preparation, sink))
-            if stream.event_time == now and stream.is_rate_limited and sink in streams:
-                streams[sink] = streams.pop(sink)  # shares a rate round-robin
+            if stream.event_time == now and sink in streams:
+                streams[sink] = streams.pop(sink)  # shares a rate or an uplink round-robin
 
     def _finish_preparation(self, sink: EventSink, future: object) -> None:
         """By the next pass, the prepared data could be evicted from the cache."""
