@@ -16,7 +16,7 @@ from splitcast.http.handshake_policy import STORM, HandshakePolicy, Shares
 from splitcast.http.request_queue import SLICE_S
 from splitcast.http.server_table import ServerTable
 from splitcast.system.clocks import read_monotonic
-from tests.support.api import RunningApi, encode_post, encode_request
+from tests.support.api import READ_TOKEN, RunningApi, encode_post, encode_request
 from tests.support.cluster import wait_until
 
 HANDSHAKE_RECORD_TYPE = b"\x16"
@@ -91,6 +91,26 @@ def test_storm_shortens_the_slice_of_requests_until_no_client_waits(start_api, m
     monkeypatch.setattr(HandshakePolicy, "select_shares", lambda *_: STORM)
     batches = record_handshake_batches(start_api(https=True), monkeypatch, 30)
     assert batches == [(8, STORM.slice_s)] * 3 + [(6, SLICE_S)]
+
+
+@pytest.mark.parametrize(
+    ("token", "request_count", "expected_sizes"),
+    [(READ_TOKEN, 1, [16, 6] + [1] * 8), (READ_TOKEN, 2, [1] * 30), (None, 1, [1] * 30)],
+)
+def test_connections_that_closed_after_one_request_are_replaced_in_a_flood(
+    start_api, monkeypatch, token, request_count, expected_sizes
+):
+    monkeypatch.setattr("splitcast.http.handshake_policy.MAX_DELAY_S", -1)
+    api = start_api(https=True)
+    clients = [api.connect() for _ in range(20)]
+    for _ in range(request_count):
+        for client in clients:
+            client.send_request(encode_request(token=token))
+    for client in clients:
+        client.close()
+    wait_until(lambda: api.server.counters.open_connections == 0)
+    batches = record_handshake_batches(api, monkeypatch, 30)
+    assert [size for size, _ in batches] == expected_sizes
 
 
 def test_policy_learns_the_delay_of_each_connections_first_request(start_api, monkeypatch):

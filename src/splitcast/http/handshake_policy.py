@@ -20,6 +20,9 @@ MAX_TIMEOUT_COUNT = 100  # each timeout of a queued request throttles one iterat
 MAX_PROMPT_DELAY_S = 0.03  # from a handshake to a request that has been waiting for it
 # Of a moving average. The first connections of a pool are prompt too.
 PROMPT_SAMPLE_COUNT, MIN_PROMPT_FRACTION = 1024, 0.8
+# A client without keep-alive needs a handshake for each request. Each connection that has ended
+# after one request therefore adds a handshake, up to this many in an iteration and in reserve.
+MAX_BATCH_SIZE, MAX_CREDIT_COUNT = 16, 64
 
 
 class Shares(NamedTuple):
@@ -42,6 +45,7 @@ class HandshakePolicy:
         self._requests = requests
         self._prompt_fraction = 0.0  # of the recent handshakes
         self._is_sampling = False
+        self._credit_count = 0  # handshakes beyond the shares
         self._start_time = inf  # since when many clients have been waiting
 
     def count_handshake(self) -> None:
@@ -52,6 +56,9 @@ class HandshakePolicy:
         """`delay_s` has passed since the end of the connection's handshake."""
         if self._is_sampling and delay_s < MAX_PROMPT_DELAY_S:
             self._prompt_fraction += 1 / PROMPT_SAMPLE_COUNT
+
+    def count_single_request_connection(self) -> None:
+        self._credit_count = min(self._credit_count + 1, MAX_CREDIT_COUNT)
 
     def select_shares(self, client_count: int, connection_count: int) -> Shares:
         """Call it once in each iteration, with the number of clients that await a handshake."""
@@ -65,8 +72,15 @@ class HandshakePolicy:
             self._start_time = min(self._start_time, monotonic())
         is_storm = self._prompt_fraction > MIN_PROMPT_FRACTION and not requests.is_replica()
         if timeout_count or delay_s > (MAX_STORM_DELAY_S if is_storm else MAX_DELAY_S):
-            return THROTTLED
-        return STORM if is_storm else FIRST_WAVE if client_count > connection_count else NORMAL
+            shares = THROTTLED
+        elif is_storm:
+            shares = STORM
+        else:
+            shares = FIRST_WAVE if client_count > connection_count else NORMAL
+        missing_count = min(client_count, MAX_BATCH_SIZE) - shares.handshake_count
+        added_count = min(max(missing_count, 0), self._credit_count)
+        self._credit_count -= added_count
+        return shares._replace(handshake_count=shares.handshake_count + added_count)
 
     def is_recovering(self) -> bool:
         """Return whether a pause of the loop would prolong a wave of reconnecting clients."""

@@ -35,6 +35,7 @@ class HttpsConnection(HttpConnection):
 
     __slots__ = (
         "_contexts",
+        "_first_answer_time",
         "_handshake_bytes",
         "_handshake_time",
         "_has_client_hello",
@@ -53,6 +54,7 @@ class HttpsConnection(HttpConnection):
         self._contexts = contexts
         self._handshake_bytes: int | None = 0  # None once the handshake is complete
         self._handshake_time = 0.0  # of its end, until the first request
+        self._first_answer_time = 0.0  # after the first request was answered, or queued
         self._has_client_hello = False
         self._is_session_closed = False  # by the client's close_notify or by a protocol error
 
@@ -117,12 +119,20 @@ class HttpsConnection(HttpConnection):
                 return
             if self._handshake_time:
                 self._limiter.handshakes.count_first_request(now - self._handshake_time)
-                self._handshake_time = 0.0
             self._receive_plaintext(plaintext)
+            if self._handshake_time:
+                self._handshake_time, self._first_answer_time = 0.0, read_monotonic()
         if self._output.pending and not self._transport.is_closing():
             self._write_records(self._output.read())
         if self._is_session_closed or self._is_write_paused:
             self._update_flow_control()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        is_used_once = self.last_request_time <= self._first_answer_time and not self._queued_input
+        if self._is_admitted and is_used_once:
+            self._limiter.handshakes.count_single_request_connection()
+        self._first_answer_time = 0.0  # `abort` calls this method too
+        super().connection_lost(exc)
 
     def _continue_handshake(self, data: bytes, previous_bytes: int) -> None:
         """Raise SSLWantReadError until it is complete. The limits of a transfer apply to it."""
