@@ -4,14 +4,13 @@ The arguments go to `region create`, such as `--https` or `--replicas 3`.
 """
 
 import json
-import os
 import signal
 import socket
 import sys
 import threading
 import time
 from collections import Counter
-from contextlib import closing
+from contextlib import closing, suppress
 
 import psutil
 import support
@@ -77,7 +76,8 @@ def start_thread(function, *arguments):
 
 def find_worker(server):
     children = psutil.Process(server.process.pid).children()
-    return next((x for x in children if "worker" in " ".join(x.cmdline())), None)
+    with suppress(psutil.NoSuchProcess):
+        return next((x for x in children if "worker" in " ".join(x.cmdline())), None)
 
 
 def check_answers():
@@ -92,7 +92,7 @@ def check_answers():
     ]
     time.sleep(2)
     descriptor_count = psutil.Process(site.process.pid).num_fds()
-    floods = [support.start_flood(site, site.encode_get(), 3000) for _ in range(2)]
+    flood = support.start_flood(site, site.encode_get(), 5000)
     clients = [(server, token) for server in servers for token in 2 * [*tokens, None]]
     threads = [start_thread(send_pipelined_requests, *each) for each in clients]
     threads += [start_thread(send_half_closed_requests, site) for _ in range(4)]
@@ -112,8 +112,7 @@ def check_answers():
     IS_DONE.set()
     for thread in threads:
         thread.join()
-    for flood in floods:
-        os.kill(flood.pid, signal.SIGKILL)
+    flood.kill()
     time.sleep(8)
     added_count = psutil.Process(site.process.pid).num_fds() - descriptor_count
     client, delays_ms = site.open_socket(), []
