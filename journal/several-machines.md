@@ -134,6 +134,61 @@ The checker failed P8 for two reasons. Four of 3,882 cases kept only 86 to 95% o
 - A restart of the whole hub took 4 s until a replica's engine started, 4 to 5 s more until its port opened, up to 7 s for the slowest replica, and 6 s for the first forecast.
 - At the start of some minutes, the trainer's steps took over 1 s, and it used 0 to 70% of its neighbors for up to 3 s.
 
+### Run 5: `da889094`, after that work
+
+It has the schedule of run 4 on other machines of the same sizes. **The checker failed P4 and P8.** No reading was lost, in 266,294 probe writes and 488,235 checks of a feed's reading, and the other promises held in 66,756,892 responses.
+The hub did not collapse, as in run 4, and held no election without a fault.
+
+| Fault | Failed requests at healthy sites | p99; p99.9, ms | All edges in use, s | Hub's longest gap, s |
+|---|---|---|---|---|
+| Round trip of 100 ms | **49,** all at one small site | 103; 456 | | |
+| 300 ms with 1% loss | 0 | 69; 237 | | |
+| The hub is cut off for 30 s | 0 | 67; 224 | 11.7 | |
+| Clocks | 0 | 58; 180 | 0.1 | |
+| Power loss of replica 1, the trainer | 0, and **2,070** at the hub | 101; 283 | 37.4 | 0.25 |
+| Of replica 2, the trainer | 0 | 20; 49 | 14.8 | 0.14 |
+| Of replica 3, a follower | 0 | 17; 64 | 2.2 | 0.002 |
+| Of an eighth | 0 | 29; 80 | 12.8 | |
+| Of an eighth, with slow disks | 0 | 20; 65 | 7.6 | |
+| Of the whole hub, with slow disks | 0 | 18; 33 | 22.8 | 14.6 |
+| Of everything | | | 25.9 | 18.3 |
+
+The edges omit those from one site of 11 detectors, which a neighbor did not use for 9 minutes from the top of an hour, although they were connected. It probably sent empty embeddings; its status was not recorded. With them, the checker's figure is infinite in most rows.
+
+- **P4: 366 responses of two small sites had tags over 3 steps behind real time,** just after the power loss of everything. Both sites' clocks were 7 s behind, and they resumed at step 1687 when real time gave 1700.
+  Their neighbors had saved step 1677 at most before the loss, so the tagged step 1686 was made after the restart, under 1.3 s before the two responses that the checker printed. The inputs were therefore fresh, and the numbers were low.
+  The check assumes that the region clock is never behind real time, which slow clocks break when no site has kept running. This was not reproduced, nobody else has confirmed it, and the check is unchanged.
+- **P8:** besides the 49 timeouts, whose cause was not found, 5 of 3,882 cases kept 92 to 94% of their updates. Six sites failed requests outside the windows of the faults, as in run 4.
+- **The first failover was worse than in run 4.** For 4 s the hub's median request took 300 to 550 ms, and 0.9% timed out. The successor handed over as `worker_stalled` 8.7 s after its election, at its first step, and the next needed 8.4 s for its own.
+  That handover was not examined ([RP25](bugs/bug-rp25-starved-replicas.md)). The run's other trainers needed 4.2 to 7.6 s.
+- At 100 ms the hub used 99.9% of its neighbors, and at 300 ms 96.7%. The worst edge had 7.5 and 8.4 batches a minute, against 10.3 and 7.5 in run 4.
+
+#### Where the time went
+
+The figures of run 4 are in parentheses. The processors differ between the runs, so small differences mean nothing.
+
+| | Taken | Limit | How the limit is counted |
+|---|---|---|---|
+| A request at a small site, p50 | 2.6 ms (2.4) | 2.2 ms | Bare TCP between the same machines. Its p99 was 29 ms, and that of the requests 65, with the failed ones. |
+| At the hub, p50 | 3.2 ms (3.8) | 2.7 ms | The same |
+| From the loss of a trainer until all neighbors are used | 15 and 37 s (15 and 20) | About 10 s | The lease, and 150 handshakes at the 17 a second that the byte budget allowed |
+| From the restart of everything until the hub serves | 18 s (21) | About 8 s | What 90% of the machines needed |
+
+| Phase, in seconds | Half | 90% | Last | Why the last were last |
+|---|---|---|---|---|
+| First start, until all detectors are forecast | 13 (12) | 23 (23) | 86 (88) | More work: the hub's first replica verifies its store and sends two snapshots. |
+| Restart of everything, until serving | 6.1 (5.7) | 8.1 (8.4) | 23 (24) | More work: the hub opens its ports after 6 s, elects a trainer after 5 s more, and then forecasts all blocks. |
+| Until joint | 25 (29) | 26 (30) | 27 (31) | They wait for the hub, and then for its handshakes. |
+
+| Machines, under load | Computing | Kernel and tunnel | Disk | Steal | Idle, waiting for requests or the next step |
+|---|---|---|---|---|---|
+| Hub | 19% | 25% | 1% | 4% | 51% |
+| Cities | 13% | 32% | 0% | 6% | 50% |
+| Small sites | 13% | 23% | 1% | 5% | 57% |
+| Clients | 12% | 33% | 0% | 5% | 50% |
+
+Two things stand in the way. The hub's clients need 62 MB/s, which two of these links hardly carry. And a follower has no engine, so a new trainer first forecasts every block, and connects few neighbors meanwhile.
+
 ## C: 400 and 4,000 sites
 
 `07ff624c`, equal sites of 50 detectors, 40 on each machine, at an MTU of 1500. Each machine feeds its own sites and sends them 400 HTTPS requests/s over loopback. The figures are medians over the machines, for 60 s.

@@ -20,6 +20,8 @@ On [several machines](../several-machines.md), the first trainer of a hub of 5,0
 After a power loss of all three replicas, it handed over as `worker_stalled` after 40 ms, and the next election came 16 s later. The site gave no answer for 28 s, against 19 s after another such power loss.
 No reading was lost. The causes were not examined, so these may be another bug.
 
+In run 5 on [several machines](../several-machines.md), on da889094, a successor also handed over as `worker_stalled` at its first step.
+
 In [run 19](../national-faults.md#all-400-sites), on CPUs that 400 separately started sites kept over 90% busy, a main server with 0.2 cores lost the lease 16 times without a fault of its own. It waited for a CPU for half of the time.
 Extra servers no longer share its weight, which has not been run at that size.
 
