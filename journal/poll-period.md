@@ -72,7 +72,29 @@ which no pause of the servers cures; that run did not record the signal. These c
 - A server does not pause while its clients reconnect, and only briefly while a handshake waits. Its pauses had taken 15 to 37% of the first seconds of a [storm](reconnect-storms.md).
 - A quiet server reports every 2 s, and does not update the period. Reporting each second had cost an idle small site 2 to 3%.
 
+## The shipped design against 0.7.0
+These are three rounds of 17aebb9c and 7d11c5b2 side by side, which swapped their cores each round. The machine was busy with the reference load and three testers, and the regions were on tmpfs.
+0.7.0 missed the service level at the lowest rate already, so **its capacity there was under 11,000 requests/s,** and the rates are at least 1.3, 2.5 and 5 times that.
+
+| Offered, for 20 to 25 s | Version | Answers/s | Small sites' neighbors, % | Their updates, % | Failed posts | Slowest post, s | Mean p99, ms |
+|---|---|---|---|---|---|---|---|
+| 11,000 | 0.7.0 | All | 54, 67, 80 | 78, 83, 90 | 0 | 2.6, 1.7, 1.9 | 8, 5, 10 |
+| | Now | 99.8% | 99.7, 88, 97.5 | 97, 88, 94 | 0 | 0.5, 1.7, 1.5 | 40, 11, 49 |
+| 14,000 | 0.7.0 | All | 40, 13, 35 | 26, 11, 54 | 0 | 4.2, 3.2, 2.3 | 14, 8, 19 |
+| | Now | All | 99.9, 90, 99.6 | 98, 100, 96 | 0 | 1.4, 1.1, 1.7 | 45, 73, 91 |
+| 28,000 | 0.7.0 | 22,760, 26,000, 27,957 | 3, 2, 12 | 3, 5, 9 | 44, 33, 2 | 15, 12, 5 | 141, 100, 28 |
+| | Now | 22,571, 23,501, 26,355 | 95, 94, 96 | 93, 100, 96 | 0 | 1.1, 1.1, 2.1 | 172, 173, 135 |
+| 56,000 | 0.7.0 | 31,275, 33,700, 40,343 | 3, 3, 4 | 2, 1, 2 | 37, 77, 51 | 10, 12, 13 | 44, 100, 93 |
+| | Now | 23,825, 25,456, 30,543 | 99, 93, 96 | 96, 97, 93 | 0 | 1.1, 1.3, 0.9 | 179, 173, 139 |
+
+At 56,000, the hub answered 47 to 51% of its requests and the others 40 to 56%; with 0.7.0 those were 5 to 25% and 70 to 85%. In the first 3 s after it, the small sites used 99 to 100% of their neighbors and kept 97% or more of their updates, against 0 and 1 to 3%.
+The latency was back in one round only, since 11,000 was still beyond the capacity. In round 2, the two phases at 11,000 after the higher rates had only 71 and 86% of the neighbors.
+The script times a post's reply, and not its forecast. It has one token per site, so the turns of tokens have only a unit test.
+
 ## Limits
 - Sites share the period only if they have the same user, the same set of CPUs and the same `/dev/shm`. Sites in separate containers protect only their own workers.
 - A container's CPU quota is not read. A site that is throttled by its quota while the CPUs are idle never pauses. That case was not run.
+- The signal misses a hub's own servers, which wait among hundreds of others of equal weight. At a quarter of the national load on 4 busy cores, one of them ran for 17% of its time and waited for 27%. In its stalls, it waited for 79%.
+  That is the tail of the national load, and it costs a replicated hub its leases ([RP25](bugs/bug-rp25-starved-replicas.md)). A lower weight for the small sites' servers is the next thing to try.
+- If the workers alone need about two thirds of the CPUs, the period rises to its limit, and clients with few connections time out. On 5 cores, the reference load failed 2 to 8% of its requests, and used 72% of its neighbors. 0.7.0 failed none, and used 14 to 15%.
 - A flood at one site lengthens the latency at the busy sites that share its CPUs, by the period.
