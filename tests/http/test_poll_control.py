@@ -11,6 +11,7 @@ from splitcast.http.poll_control import (
     BURST_PERIOD_S,
     MAX_PERIOD_S,
     MAX_RESERVE_S,
+    USUAL_PERIOD_S,
     CpuSample,
     PollState,
     update_poll_state,
@@ -81,9 +82,10 @@ def test_burst_just_after_the_first_requests_is_no_flood():
     assert max(Machine().run_phase(4, 0.9, 1.5)) == BURST_PERIOD_S
 
 
-def test_lasting_wait_exhausts_the_reserve(machine):
-    assert machine.run_phase(MAX_RESERVE_S + 1, 0.9, 1.5)[-1] > 0.03
-    assert max(machine.run_phase(60, 0.9, 1.5)) == MAX_PERIOD_S
+def test_only_an_unusual_rate_of_requests_gets_the_longest_period(machine):
+    assert machine.run_phase(MAX_RESERVE_S + 1, 0.9, 1.5)[-1] == USUAL_PERIOD_S
+    assert max(machine.run_phase(60, 0.9, 1.5)) == USUAL_PERIOD_S
+    assert max(machine.run_phase(60, 1.8, 1.5)) == MAX_PERIOD_S
 
 
 def test_servers_that_use_little_do_not_pause_for_other_programs(machine):
