@@ -83,9 +83,13 @@ def test_burst_just_after_the_first_requests_is_no_flood():
 
 
 def test_only_an_unusual_rate_of_requests_gets_the_longest_period(machine):
-    assert machine.run_phase(MAX_RESERVE_S + 1, 0.9, 1.5)[-1] == USUAL_PERIOD_S
-    assert max(machine.run_phase(60, 0.9, 1.5)) == USUAL_PERIOD_S
+    assert machine.run_phase(MAX_RESERVE_S + 1, 0.8, 1.5)[-1] == USUAL_PERIOD_S
+    assert max(machine.run_phase(60, 0.8, 1.5)) == USUAL_PERIOD_S
     assert max(machine.run_phase(60, 1.8, 1.5)) == MAX_PERIOD_S
+
+
+def test_costly_requests_at_the_usual_rate_get_the_longest_period(machine):
+    assert max(machine.run_phase(60, 0.8, 1.5, [(0, 0.8, 0, 0, 0)])) == MAX_PERIOD_S
 
 
 def test_servers_that_use_little_do_not_pause_for_other_programs(machine):

@@ -36,9 +36,9 @@ BURST_PERIOD_S = 0.004
 MAX_RESERVE_S, RESERVE_GROWTH = 8.0, 0.25
 USUAL_FACTOR, USUAL_TIME_CONSTANT_S = 1.25, 3.0
 MIN_FLOOD_SHARE = 0.55
-# Requests at the usual rate are within the capacity. A longer period would make clients with few
-# connections time out.
-USUAL_PERIOD_S = 0.02
+# Servers that answer at the usual rate, with at most this share of the CPUs, are not what starves
+# the workers. A longer period would only make clients with few connections time out.
+USUAL_PERIOD_S, MAX_USUAL_SHARE = 0.02, 0.45
 
 
 class CpuSample(NamedTuple):
@@ -88,7 +88,8 @@ def update_poll_state(
         is_critical = wait_share > CRITICAL_WAIT_SHARE
         is_flood = not is_usual_rate and server_share > MIN_FLOOD_SHARE
         is_overload = period_s > BURST_PERIOD_S or (is_critical and (is_flood or not reserve_s))
-        max_period_s = max(period_s, USUAL_PERIOD_S) if is_usual_rate else MAX_PERIOD_S
+        is_usual = is_usual_rate and server_share <= MAX_USUAL_SHARE
+        max_period_s = max(period_s, USUAL_PERIOD_S) if is_usual else MAX_PERIOD_S
         period_s = min(
             max(period_s, 2 * MIN_PERIOD_S) * exp(CHANGE_RATE * slack**2 * elapsed_s),
             max(period_s, LONG_PERIOD_S) * exp(-LONG_INCREASE_RATE * slack * elapsed_s),
