@@ -14,6 +14,9 @@ All testers are models that wrote none of the code that they tested. Their repor
 | `consent` | The fixes of membership and privacy | QH | 8 |
 | `loops` | The fixes of forecast values | QI | 6 |
 | `late` | The changes that the others had not read | QK | 2 |
+| `feeds` | The later fixes of pulled sources and restores | QL | 7 |
+| `held` | The later fixes of sent values, elections and screening | QM | 4 |
+| `flood` | The changes for overload | QN | 6 |
 
 Every tester of fixes found bugs in them, after the fixes' own scripts and tests had passed. Of the 15 finds of `pulls`, 13 were regressions. So the fixes of those finds need new testers too.
 
@@ -23,9 +26,9 @@ On 39a4b215, 121 of the 124 earlier scripts of pulled sources, the worker, membe
 embeddings; [a patch](experiments/finds/empty_embeddings.patch) adapts them. The third showed a new race of retention (DR17), and passed 12 of 12 runs after its fix. The 18 scripts of serving and overload passed at their fixes.
 
 On e82c15a9, `splitcast simulate`, 500 schedules of its `--replicas`, and the fault harness with three replicated sites violated no promise. The harness missed most of its targets for `joint`,
-which is [MB19](bugs/bug-mb19-corrections-withhold-live-embeddings.md).
+which was [MB19](bugs/bug-mb19-corrections-withhold-live-embeddings.md), since fixed.
 
-`verification.upgrade` from 0.7.0 fails. It expects `joint` 8 s after an upgrade, but an upgraded site now withholds its embeddings until the next interval. On a weekend, its 3 days of history also give empty embeddings.
+`verification.upgrade` from 0.7.0 failed then, and [has been replaced since](bugs/upgrade-check-review.md). It expects `joint` 8 s after an upgrade, but an upgraded site now withholds its embeddings until the next interval. On a weekend, its 3 days of history also give empty embeddings.
 It found no wrong reading. With [8 days of history and a longer wait](experiments/finds/late/upgrade.patch), its 205 checks passed once. That patch is not applied, because it lengthens a time limit: the pause of up to
 an interval should be removed or accepted first.
 

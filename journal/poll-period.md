@@ -91,10 +91,26 @@ At 56,000, the hub answered 47 to 51% of its requests and the others 40 to 56%; 
 The latency was back in one round only, since 11,000 was still beyond the capacity. In round 2, the two phases at 11,000 after the higher rates had only 71 and 86% of the neighbors.
 The script times a post's reply, and not its forecast. It has one token per site, so the turns of tokens have only a unit test.
 
+## The reference load without slack
+These are runs of `reference_load --https` on the busy machine, where the cores without requests varied from 3.1 to 4.8. None held the service level, and the noise exceeds the differences on 6 cores.
+
+| Cores | Version | Used | p99, ms | Errors, % | Neighbors, % | The slowest site's updates, % |
+|---|---|---|---|---|---|---|
+| 5 | 0.7.0 | 4.9, 4.8 | 912, 930 | 0 | 14, 15 | 2, 4 |
+| 5 | 7d11c5b2 | 4.5, 4.6, 4.6 | 2,267, 2,454, 2,223 | 3.2, 7.9, 1.8 | 72, 72, 81 | 40, 41, 48 |
+| 6 | 0.7.0 | 4.7 | 3.2 | 0 | 91 | 93 |
+| 6 | 7d11c5b2 | 4.7, 4.5, 4.7 | **1,410**, 3.9, **1,438** | 0.09, 0, 0.11 | 82, 92, 87 | 65, 92, 75 |
+| 6 | 9e7f5d74 | 4.8, 4.5 | 25, 14 | 0 | 77, 85 | 70, 82 |
+
+**A regression on 6 cores is not excluded.** A burst that outlasts the reserve raises the period, although the servers use only a third of the CPUs, and pausing them gains little. 9e7f5d74 therefore stopped the period at 20 ms while the rate was usual.
+Its reader showed that a flood of costly requests is answered at no more than the usual rate, and then starved the workers for good. The stop now also needs the servers to use at most 45% of the CPUs (4aa013ca).
+A unit test covers that. The reader's script then kept 64 to 100% of the neighbors, but it did not learn the high usual rate that the fault needs.
+
 ## Limits
 - Sites share the period only if they have the same user, the same set of CPUs and the same `/dev/shm`. Sites in separate containers protect only their own workers.
 - A container's CPU quota is not read. A site that is throttled by its quota while the CPUs are idle never pauses. That case was not run.
 - The signal misses a hub's own servers, which wait among hundreds of others of equal weight. At a quarter of the national load on 4 busy cores, one of them ran for 17% of its time and waited for 27%. In its stalls, it waited for 79%.
   That is the tail of the national load, and it costs a replicated hub its leases ([RP25](bugs/bug-rp25-starved-replicas.md)). A lower weight for the small sites' servers is the next thing to try.
-- If the workers alone need about two thirds of the CPUs, the period rises to its limit, and clients with few connections time out. On 5 cores, the reference load failed 2 to 8% of its requests, and used 72% of its neighbors. 0.7.0 failed none, and used 14 to 15%.
+- Stolen time is not counted, so the shares are wrong on a host that withholds much ([the national load](where-the-time-goes.md#after-the-work-on-overload-ddd6788f)).
+- A rise of the rate by under 25% counts as a burst for 8 s. In one run of 9e7f5d74, a step from 14,000 to 17,000 requests/s left the small sites 62% of their neighbors over 25 s. That run had 96% at 28,000, and 86% at 56,000.
 - A flood at one site lengthens the latency at the busy sites that share its CPUs, by the period.

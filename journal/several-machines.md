@@ -157,7 +157,7 @@ The edges omit those from one site of 11 detectors, which a neighbor did not use
 
 - **P4: 366 responses of two small sites had tags over 3 steps behind real time,** just after the power loss of everything. Both sites' clocks were 7 s behind, and they resumed at step 1687 when real time gave 1700.
   Their neighbors had saved step 1677 at most before the loss, so the tagged step 1686 was made after the restart, under 1.3 s before the two responses that the checker printed. The inputs were therefore fresh, and the numbers were low.
-  The check assumes that the region clock is never behind real time, which slow clocks break when no site has kept running. This was not reproduced, nobody else has confirmed it, and the check is unchanged.
+  The check assumes that the region clock is never behind real time, which slow clocks break when no site has kept running. An independent tester, a model, confirmed that on real processes: the check's formula flagged 301 to 735 responses in three such restarts and none in two controls, while no step went backward, and no input was older than its tag allows. The check is unchanged.
 - **P8:** besides the 49 timeouts, whose cause was not found, 5 of 3,882 cases kept 92 to 94% of their updates. Six sites failed requests outside the windows of the faults, as in run 4.
 - **The first failover was worse than in run 4.** For 4 s the hub's median request took 300 to 550 ms, and 0.9% timed out. The successor handed over as `worker_stalled` 8.7 s after its election, at its first step, and the next needed 8.4 s for its own.
   That handover was not examined ([RP25](bugs/bug-rp25-starved-replicas.md)). The run's other trainers needed 4.2 to 7.6 s.

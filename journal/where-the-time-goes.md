@@ -96,8 +96,32 @@ It had a p99 of 2,175 ms and 1.7% errors. Forecasts used 27% of the neighbors, t
 The start's phases by site were not extracted in this run. The machine is busy, and the wrong work waits: two thirds of the workers are in the run queue at any time, and the hub's worker gets 42% of what it needs.
 So three things are needed: a bound on the servers' share, a hub whose clients do not time out together, and less work without requests.
 
+## After the work on overload: ddd6788f
+
+The same command with `--warmup 15`, alternating with 0.7.0 (17aebb9c), on another 32-vCPU AMD EPYC VM that ran nothing else. **No run held the service level,** and none had a violation. The host withheld very different amounts,
+so only the two runs with nearly none compare. The new commit's first run printed no figures, because it had not ended after 620 s. Its load had run; why the rest took so long is unknown.
+
+| In the order of the runs | 0.7.0 | New | 0.7.0 | New | 0.7.0 | New |
+|---|---|---|---|---|---|---|
+| Cores withheld, of 16 | 1.6 | 0.2 | **0.05** | 6.5 | 4.8 | **0** |
+| Median; p99, ms | 15; 2,340 | | 0.5; 891 | 1,252; 2,873 | 405; 3,393 | 1.0; 800 |
+| Errors, % | 4.2 | | 0.004 | 50 | 20 | 0.06 |
+| Neighbors; the slowest site's updates, % | 9; 2 | | 73; 54 | 5; 3 | 3; 0 | 84; 68 |
+| Failed posts | 223 | | 65 | 25 | 477 | 0 |
+| The hub's fewest open connections, % | 2 | | 99 | 7 | 5 | 42 |
+| Cores without requests | 5.1 | | 4.5 | 4.3 | 5.4 | 3.8 |
+| First start until all are joint, s | 142 | | 89 | 83 | 135 | 107 |
+| User code; kernel and network; idle | 9.2; 5.0; 0.1 | 10.8; 3.8; 1.1 | 10.4; 5.0; 0.5 | 5.9; 2.3; 0.8 | 7.0; 3.8; 0.3 | 10.9; 4.5; 0.5 |
+| 399 sites' servers: running; waiting | 9.3; 60 | 7.4; 19 | 8.7; 22 | 5.2; 73 | 8.1; 105 | 8.5; 22 |
+| 399 workers: running; waiting | 3.4; 337 | 3.9; 65 | 4.0; 112 | 3.3; 278 | 3.4; 382 | 3.7; 100 |
+| The hub's servers: running; waiting | 1.8; 6.9 | 2.5; 2.5 | 1.8; 4.6 | 1.4; 4.8 | 1.7; 6.6 | 2.4; 3.6 |
+| The hub's worker: running; waiting | 0.34; 1.4 | 0.69; 0.70 | 0.64; 1.0 | 0.34; 1.7 | 0.27; 1.6 | 0.68; 0.64 |
+
+The load needs over 15.4 cores of this processor, against the limit of about 8.6, so 16 are less than 1.1 times what it uses. More cores were not tried. The machine is busy, and its tail is the hub, whose servers wait longer than they run.
+With 6.5 cores withheld, the pauses did not protect the workers: the servers then have under half of the CPUs by the clock, but two thirds of what the host gives. Stolen time is not part of the control.
+
 ## What stands in the way
 - **The servers.** At the measured 98 to 139 µs, 100,000 requests/s take 10 to 14 cores here. They cost about what nginx costs for a fixed body, most of it in the kernel and OpenSSL, so the product's own code has little left to give.
   With 6.6 cores for the sites without requests, 16 cores of this processor have no slack.
 - **More cores gave little.** Each piece of work became costlier when more vCPUs were busy. They may be hardware threads that share cores and one cache, which was not measured.
-- **The hub's worker has no reserved core.** It has the weight of one server among hundreds, so saturation hits it first. Reserving a core in `cluster up` is the next thing to try.
+- **The hub's servers have a small site's weight,** and its worker has no reserved core. It has the weight of one server among hundreds, so saturation hits it first. Reserving a core in `cluster up` is the next thing to try.
