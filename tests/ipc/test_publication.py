@@ -184,3 +184,12 @@ def test_no_server_goes_back_whichever_process_is_paused_or_replaced(seed):
             assert served.step >= max(highest_step, published_step)
             assert_equal_forecasts(decode_forecast(served), forecasts_by_step[served.step])
             highest_step = served.step
+
+
+def test_input_expiry_time_ignores_the_lease_and_is_infinite_without_inputs():
+    site, now = Site(), read_monotonic()
+    leases = Leases(*[now + 500] * 4)
+    for expiry_time, expected in ((now + 1000, now + 1000), (now, inf)):
+        site.writer.write_publication(site.build_publication(FORECAST, expiry_time), leases)
+        served = site.reader.get_forecast()
+        assert (served.expiry_time, served.input_expiry_time) == (now + 500, expected)

@@ -207,6 +207,7 @@ def test_background_response_has_the_steps_at_its_write(api, monkeypatch, path):
 
 @background_paths
 def test_background_response_is_recomputed_when_its_inputs_expire(api, monkeypatch, path):
+    api.backend.input_expiry_time = 0
     publish_routes(api, speed=36)
     fallback = replace(api.backend.forecast, mode="local_only", neighbor_steps={})
     publish_routes(api)
@@ -223,19 +224,23 @@ def test_background_response_is_503_when_the_lease_expires(api, monkeypatch, pat
 
 @background_paths
 def test_background_response_has_a_bounded_number_of_attempts(api, monkeypatch, path):
-    speeds = count(1)
+    speeds, api.backend.input_expiry_time = count(1), 0
     run_after_each_job(monkeypatch, lambda: publish_routes(api, next(speeds)))
     response = api.send_request(encode_request(path))
-    assert response.status == 503 and b"changed during each of 5" in response.body
+    assert response.status == 503 and b"expired during each of 5" in response.body
     assert next(speeds) == 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="OV4: each computation is outdated")
 @background_paths
 def test_background_response_is_answered_while_the_forecast_keeps_changing(api, monkeypatch, path):
+    def publish_next_step():
+        publish_routes(api, next(speeds))
+        api.backend.forecast = replace(api.backend.forecast, step=101, neighbor_steps={"s2": 100})
+
     speeds = count(1)
-    run_after_each_job(monkeypatch, lambda: publish_routes(api, next(speeds)))
-    assert api.send_request(encode_request(path)).status == 200
+    publish_routes(api)
+    run_after_each_job(monkeypatch, publish_next_step)
+    assert fetch_tags_and_time(api, path) == (100, {"s2": 99}, 300)
 
 
 def test_only_changed_blocks_and_their_routes_are_recomputed(api, monkeypatch):

@@ -4,6 +4,7 @@ import asyncio
 import copy
 import http.client
 import json
+import math
 import pickle
 import socket
 import ssl
@@ -75,11 +76,12 @@ class ForecastPublisher:
     def __init__(self):
         self._encoder, self._content = ContentEncoder(), None
 
-    def publish_forecast(self, forecast):
+    def publish_forecast(self, forecast, input_expiry_time=math.inf):
         parts = self._encoder.encode_content(forecast)
         if self._content is None or parts is not self._content.parts:
             self._content = Content(parts)
-        return ServedForecast(self._content, forecast.step, forecast.neighbor_steps)
+        tags = forecast.step, forecast.neighbor_steps
+        return ServedForecast(self._content, *tags, input_expiry_time=input_expiry_time)
 
 
 def build_status():
@@ -157,7 +159,7 @@ class FakeBackend(SubmissionObserver):
         self.forecast = build_forecast()
         self.status = build_status()
         self.history = SiteHistory(manifest.parameters, DETECTOR_IDS)
-        self._publisher = ForecastPublisher()
+        self._publisher, self.input_expiry_time = ForecastPublisher(), math.inf
         self.forecast_call_count = 0
         self.forecast_future = None
         self.is_outdated = False
@@ -183,7 +185,7 @@ class FakeBackend(SubmissionObserver):
     def get_forecast(self):
         forecast = self.forecast
         self.forecast_call_count += 1
-        return forecast and self._publisher.publish_forecast(forecast)
+        return forecast and self._publisher.publish_forecast(forecast, self.input_expiry_time)
 
     def has_current_access(self):
         return self.is_access_current

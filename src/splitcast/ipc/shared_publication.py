@@ -38,6 +38,7 @@ class ServedForecast(Struct, gc=False):
     expiry_time: float = inf  # on `read_monotonic`
     versions: Sequence[int] = (0,)
     version: int = -1
+    input_expiry_time: float = inf  # of its first neighbor input, whatever the lease
 
 
 class _Head(Struct, array_like=True, gc=False):
@@ -100,6 +101,7 @@ class PublicationReader:
             lease_expiry if is_fallback or lease_expiry < head.expiry_time else head.expiry_time,
             self._versions,
             self._version,
+            inf if is_fallback else head.expiry_time,
         )
         return self._served
 

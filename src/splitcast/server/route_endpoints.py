@@ -41,10 +41,11 @@ from splitcast.server.travel_times import (
 )
 from splitcast.settings.routes import Route, read_routes
 from splitcast.settings.site_configuration import SiteConfiguration
+from splitcast.system.clocks import read_monotonic
 
 ROUTE_PATH = "/v1/routes/{route_id}"
 NOT_SERVING = "The site is recovering and serves no forecasts"
-NOT_COMPUTED = f"{NOT_SERVING}, or its forecast changed during each computation"
+NOT_COMPUTED = f"{NOT_SERVING}, or a neighbor input expired during each computation"
 MAX_ATTEMPT_COUNT = 5
 
 Seconds = list[float | None]
@@ -171,17 +172,21 @@ def answer_with_forecast(
 ) -> asyncio.Future[JobResult]:
     """Call `encode_values` on a thread, and `add_tags` when the response is written (P3-P5).
 
-    If the forecast that is valid then has another content, the request is repeated. A large
-    site's content changes with every step, so `encode_values` must cost only as much as the change.
+    If the content has changed by then, the response has the forecast that was current when the
+    computation began, with its own tags. Once one of its inputs has expired, the request is
+    repeated instead, so `encode_values` must cost only as much as the change.
     """
 
-    def finish_response(content: Content, values: list[bytes]) -> bytes | LargeResponse | None:
-        if (forecast := backend.get_forecast()) and forecast.content.parts == content.parts:
-            return add_tags(forecast, values)
+    def finish_response(used: ServedForecast, values: list[bytes]) -> bytes | LargeResponse | None:
+        if current := backend.get_forecast():
+            if current.content.parts == used.content.parts:
+                return add_tags(current, values)
+            if read_monotonic() < used.input_expiry_time:
+                return add_tags(used, values)
         if request.attempt_count < MAX_ATTEMPT_COUNT:
             return None
         message = (
-            f"the forecast changed during each of {MAX_ATTEMPT_COUNT} computations of this "
+            f"a neighbor input expired during each of {MAX_ATTEMPT_COUNT} computations of this "
             "response; repeat the request, or use /v1/forecast or /v1/routes/ROUTE_ID"
         )
         error = HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
@@ -194,7 +199,7 @@ def answer_with_forecast(
             await asyncio.shield(future)
         request.attempt_count += 1
         values = await asyncio.to_thread(encode_values, backend.configuration, forecast.content)
-        return partial(finish_response, forecast.content, values)
+        return partial(finish_response, forecast, values)
 
     return asyncio.create_task(compute_values())
 
