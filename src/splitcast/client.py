@@ -8,6 +8,7 @@ journal/client.md compares the alternatives.
 
 import http.client
 import math
+import os
 import random
 import secrets
 import ssl
@@ -21,7 +22,6 @@ from dataclasses import dataclass, field
 from functools import partial
 from hashlib import sha256
 from http import HTTPStatus
-from os import PathLike
 from typing import Any, Self
 from urllib.parse import quote, urlencode, urlsplit
 
@@ -140,18 +140,26 @@ class _ConnectionPool:
         self._parts = urlsplit(url)
         if self._parts.scheme not in ("http", "https") or not self._parts.hostname:
             raise InputError(f"url {url!r} must have the form https://HOST:PORT")
-        self._context = context
-        self._executor = ThreadPoolExecutor(connection_count, "splitcast-client")
-        self._idle_connections: deque[tuple[http.client.HTTPConnection, float]] = deque()
-        self._attempts: set[Future[bytes]] = set()
+        self._context, self._connection_count = context, connection_count
         self._failed_at = -math.inf
         self._is_closed = False
+        self._reset_process_state()
+
+    def _reset_process_state(self) -> None:
+        """A forked process has none of its parent's threads, and must not read its sockets."""
+        self._executor = ThreadPoolExecutor(self._connection_count, "splitcast-client")
+        self._idle_connections: deque[tuple[http.client.HTTPConnection, float]] = deque()
+        self._attempts: set[Future[bytes]] = set()
+        self._pid = os.getpid()
 
     def get_rank(self) -> tuple[bool, int, float]:
         has_failed = time.monotonic() < self._failed_at + FAILURE_PENALTY_S
         return has_failed, len(self._attempts), random.random()
 
     def submit_request(self, request: _Request) -> Future[bytes]:
+        if self._pid != os.getpid():
+            self._close_idle_connections()  # this process's descriptors only
+            self._reset_process_state()
         attempt = self._executor.submit(self._send_request, request)
         self._attempts.add(attempt)
         attempt.add_done_callback(self._attempts.discard)
@@ -230,7 +238,7 @@ class Client:
         self,
         urls: str | Iterable[str],
         token: str,
-        ca_file: str | PathLike[str] | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
         *,
         timeout_s: float = 10.0,
         connection_count: int = 8,

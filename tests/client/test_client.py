@@ -1,6 +1,7 @@
 """The client's retry rules, against scripted servers. end_to_end/test_failover.py uses sites."""
 
 import json
+import multiprocessing
 import select
 import socket
 import struct
@@ -267,3 +268,15 @@ def test_status_of_a_serving_replica_is_preferred(start_servers, monkeypatch, ot
     client, (isolated, other) = start_servers(200, other_status)
     isolated.fields, other.fields = {"serving": False}, {"serving": True}
     assert {client.get_json("/v1/status")["serving"] for _ in range(20)} == {other_status == 200}
+
+
+def test_forked_process_uses_its_own_connections(start_servers):
+    client, (server,) = start_servers(200, timeout_s=5)
+    client.get_json("/")
+    child = multiprocessing.get_context("fork").Process(target=client.get_json, args=["/"])
+    child.start()
+    child.join()
+    client.get_json("/")
+    assert child.exitcode == 0
+    before_fork, in_child, after_fork = (address for address, _ in server.requests)
+    assert before_fork == after_fork != in_child
