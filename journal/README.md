@@ -191,6 +191,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [What serving the national load costs](national-serving.md)
 - [Where the time of the national load goes](where-the-time-goes.md)
 - [The hub's worker under the national load](hub-worker.md)
+- [Contradictions between the documents of 0.7.0](contradictions.md)
 - [The promise checks](promise-check.md)
 - [Tables of the promise check at `7363543` and `206f72f`](promise-check-tables.md)
 - [The promise check of 0.7.0](promise-check-0.7.0.md)

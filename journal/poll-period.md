@@ -114,3 +114,34 @@ A unit test covers that. The reader's script then kept 64 to 100% of the neighbo
 - Stolen time is not counted, so the shares are wrong on a host that withholds much ([the national load](where-the-time-goes.md#after-the-work-on-overload-ddd6788f)).
 - A rise of the rate by under 25% counts as a burst for 8 s. In one run of 9e7f5d74, a step from 14,000 to 17,000 requests/s left the small sites 62% of their neighbors over 25 s. That run had 96% at 28,000, and 86% at 56,000.
 - A flood at one site lengthens the latency at the busy sites that share its CPUs, by the period.
+
+## A CPU quota
+
+The control ignores a control group's quota, so we expected a flood to starve the worker there. It does not. The processes run on different idle CPUs until the group is throttled,
+so the worker loses its low weight, and a throttled server never looks busy enough for the site to add many more.
+
+One site of 2,000 detectors ran on a865c073 with 32 allowed CPUs of a busy machine, under 60,000 requests/s for 40 s. It had no neighbors. These are single runs.
+
+| Quota, cores | Clients | Servers | Answers/s | Updates kept, % | Slowest post of all detectors, s |
+|---|---|---|---|---|---|
+| 1 | 2,000 | 2 | 16,800 | 100 | 0.5 |
+| 1 | 12,000 | 3 | 17,600 | 100 | 1.5 |
+| 0.25 | 2,000 | 1 | 2,700 | 98 | 2.9 |
+
+No post failed, so the plan to limit the number of servers by the quota was dropped. Many sites under one quota were not tried.
+
+## The reference load on six cores
+
+Three alternating runs of each version, on six cores of a machine that ran nothing else. None held the service level.
+
+| | 0.7.0 | 4aa013ca |
+|---|---|---|
+| p99, ms | 47.7, 2.9, 1.9 | 22.5, 18.8, 3.9 |
+| Updates that the slowest site kept, % | 41.6, 77.5, 77.0 | 82.2, 84.5, 91.9 |
+| Neighbors used, % | 71, 87, 81 | 87, 88, 93 |
+| Cores used | 5.72, 5.20, 4.98 | 5.22, 5.01, 4.92 |
+| Cores without requests, over 5 s soon after the start | 3.24, 2.68, 3.00 | 3.27, 3.87, 2.86 |
+| Memory per site, MB | 59 | 63 |
+| Time that the host withheld, s | 119, 3, 7 | 19, 1, 2 |
+
+The pauses buy updates and neighbors with latency: on a quiet host, the p99 rose from 2 or 3 ms to between 4 and 19.
