@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from splitcast.engine.checkpoint import Provenance, SavedState
 from splitcast.engine.engine import Engine, EngineOptions
 from splitcast.history.history import History
+from splitcast.history.site_history import SiteHistory
 from splitcast.model.config import ModelConfig
 from splitcast.model.split_network import arrange_slots
 from splitcast.protocol.batch_schedule import get_batch_origins
@@ -138,6 +139,41 @@ def test_correction_in_the_oldest_day_gives_no_time_a_second_value(is_restarted)
     after = site.encode_past()
     first, second = (np.array([item[time] for time in before]) for item in (before, after))
     assert np.abs(second - first)[second.any(axis=2)].max() < 0.03
+
+
+def create_two_block_site(monkeypatch, stopped_row_count):
+    """Each group is a block. That of the first detector lacks the newest rows."""
+    monkeypatch.setattr(
+        f"{__name__}.History", lambda x, ids: SiteHistory(x, ids, partition=(ids[:3], ids[3:]))
+    )
+    site = Site(history_days=2)
+    site.flows[FIRST_ROW - stopped_row_count : FIRST_ROW, :3] = np.nan
+    site.start_engine(SavedState())
+    return site
+
+
+def test_correction_in_a_stopped_block_gives_no_time_a_second_value(monkeypatch):
+    site = create_two_block_site(monkeypatch, DAY_ROWS)
+    before = site.encode_past() | {0: site.encode_live()}
+    change_first_detector(site, "correction", slice(150, 250))  # only that block still has them
+    after = site.encode_past() | {0: site.encode_live()}
+    first, second = (np.array([item[time] for time in before]) for item in (before, after))
+    assert np.abs(second - first)[second.any(axis=2)].max() < 0.03
+    assert second[:, 1 - SLOT].any(axis=1).sum() > 20
+
+
+@pytest.mark.parametrize(("stopped_row_count", "is_sent"), [(12, True), (25, False)])
+def test_block_is_withheld_only_while_it_is_hours_behind(monkeypatch, stopped_row_count, is_sent):
+    site = create_two_block_site(monkeypatch, stopped_row_count)
+
+    def has_own_pool():  # the slot of a group without one carries that of the other group
+        return any(x[SLOT].any() and (x[0] != x[1]).any() for x in site.encode_past(2).values())
+
+    assert has_own_pool() == is_sent
+    site.advance_rows(12)
+    site.engine.model._batches.discard_batches()
+    assert has_own_pool()
+    assert site.encode_live().all()
 
 
 @pytest.mark.parametrize(("row_count", "is_withheld"), [(1, False), (DAY_ROWS, True)])

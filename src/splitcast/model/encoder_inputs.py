@@ -99,12 +99,14 @@ class ChunkGatherer:
         for index, block_columns, chunk_columns in self._chunk.sources:
             if index in blocks:
                 packed[:, :, chunk_columns] = blocks[index].take(block_columns, axis=2)
-        inputs, is_live = _unpack_pooling_inputs(packed), origins[0] == live_origin
-        mean_counts, is_working = packed[0, MEAN_COUNT_ROW].copy(), inputs.has_reading.any(axis=1)
-        is_working &= inputs.has_profile
+        mean_counts, is_live = packed[0, MEAN_COUNT_ROW].copy(), origins[0] == live_origin
         find_exposed = partial(self._rules.find_exposed_pools, mean_counts)
         if history:
             self.sent_readings.compare_readings(history, live_origin, is_live, find_exposed)
+            for columns in self.sent_readings.list_stopped_columns(history):
+                packed[:, HAS_PROFILE_ROW, columns] = 0
+        inputs = _unpack_pooling_inputs(packed)
+        is_working = inputs.has_reading.any(axis=1) & inputs.has_profile
         labels = self._ledger.get_labels(self._index, quantity_index, origins)
         free_counts = (is_working & (labels <= 0)).sum(axis=1).tolist()
         for row, origin in enumerate(origins.tolist()):

@@ -141,6 +141,19 @@ class SentReadings:
         assert self._last_origin is not None
         self._last_origin = max(self._last_origin, origin if is_live else origin - 1)
 
+    def list_stopped_columns(self, history: SiteHistory | History) -> list[Integers]:
+        """Return the columns of each block whose newest reading precedes the sealed time.
+
+        Such a block's window has readings that are older than all digests, so a change of them
+        would not be found. Call it after `compare_readings`.
+        """
+        oldest_timestamp = self.sealed_time - history.grid.interval_s
+        return [
+            item.chunk_columns
+            for item in self._chunk.sources
+            if (history.blocks[item.block_index].latest_timestamp or 0) < oldest_timestamp
+        ]
+
     def select_live_features(
         self,
         key: tuple[int, int],
