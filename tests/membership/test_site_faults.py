@@ -4,6 +4,7 @@ import itertools
 import re
 import shutil
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 from unittest import mock
 
@@ -15,6 +16,7 @@ from splitcast.admin.membership_refresh import refresh_membership
 from splitcast.errors import InputError
 from splitcast.region.downloads import get_site_file_name
 from splitcast.region.manifest_file import read_manifest
+from splitcast.region.membership import read_card
 from splitcast.server.configuration_loader import ConfigurationLoader
 from splitcast.settings.site_configuration import get_configuration_version, read_settings
 from splitcast.settings.subscription import (
@@ -37,6 +39,7 @@ from tests.support.membership import (
     invoke,
     load_configuration,
     serve_directory,
+    write_detectors,
 )
 
 pytestmark = pytest.mark.usefixtures("chain")
@@ -248,6 +251,51 @@ def test_restored_site_does_not_publish_its_former_address():
     restore_site("b", "backup.zip")
     invoke("site rotate-certificate b")
     assert read_manifest(MANIFEST).sites["b"].host == "new.example.org"
+
+
+@pytest.mark.parametrize("trigger", ["move", "rotation", "key switch", "enrollment"])
+def test_restored_site_does_not_publish_its_former_detectors(trigger):
+    if trigger == "key switch":
+        invoke("site rotate-certificate b")
+    invoke("site backup b backup.zip")
+    if trigger == "key switch":
+        make_key_switch_due("b")
+        refresh_sites("bba")
+    outdated_file = Path("public", get_site_file_name("b")).read_bytes()
+    invoke(f"site update b --detectors {write_detectors('b', 7)}")
+    restore_site("b", "backup.zip")
+    command = {
+        "move": "site update b --advertise-host new.example.org",
+        "rotation": "site rotate-certificate b",
+    }.get(trigger)
+    if trigger == "enrollment":
+        invoke("site rotate-certificate b --stolen")
+        invoke(f"region revoke {MANIFEST} b")
+        command = f"site enroll b {invoke(f'region invite {MANIFEST} b')}"
+    if command:
+        with pytest.raises(InputError, match=r"from a backup.*site update --detectors"):
+            invoke(command)
+    problems = refresh_membership(Path("b"), seen_files=[("mirror", outdated_file)])
+    assert "manifest_refused" in [problem.code for problem in problems]
+    assert len(read_manifest(MANIFEST).sites["b"].detectors) == 7
+
+    with suppress(InputError):  # the registrar takes a revoked site's card only with the invitation
+        invoke(f"site update b --detectors {write_detectors('b', 8)}")
+    if trigger == "enrollment":
+        invoke(command)
+    assert refresh_sites("b") == []
+    entry = read_manifest(MANIFEST).sites["b"]
+    assert entry == read_card(Path("b/card.toml")).build_entry(entry.neighbors)
+    assert len(entry.detectors) == 8
+
+
+def test_restored_site_with_the_published_detectors_enrolls_with_a_new_key():
+    invoke("site backup b backup.zip")
+    restore_site("b", "backup.zip")
+    invoke("site rotate-certificate b --stolen")
+    invoke(f"region revoke {MANIFEST} b")
+    invoke(f"site enroll b {invoke(f'region invite {MANIFEST} b')}")
+    assert refresh_sites("b") == []
 
 
 @pytest.mark.parametrize("source", ["URL", MANIFEST])

@@ -84,6 +84,11 @@ def _edit_site(directory: Path, edit: Callable[[Path], Result]) -> Result:
 
 def sign_card(files: Path, invitation: Invitation | None = None) -> SignedRequest:
     parameters, subscription = read_joined_parameters(files), read_subscription(files)
+    if subscription and subscription.detector_state == "unconfirmed":
+        raise InputError(
+            "the card's detectors are from a backup, and would retire any that were added since; "
+            "run `splitcast site update --detectors` with the present list"
+        )
     request = CardRequest(
         card=read_card(files / CARD_FILE),
         region_id=parameters.region_id if parameters else "",
@@ -161,7 +166,8 @@ def _publish_card(directory: Path, is_poll: bool) -> bool:
         return False
     registrar_url, card_digest, request = prepared
     send_request(registrar_url, request)
-    _edit_site(directory, partial(update_subscription, card_digest=card_digest, card_hold_time=0.0))
+    changes = {"card_digest": card_digest, "card_hold_time": 0.0, "detector_state": "current"}
+    _edit_site(directory, partial(update_subscription, **changes))
     return True
 
 

@@ -59,7 +59,8 @@ class VerifiedRevision(NamedTuple):
 def verify_revision(files: Path, data: bytes, subscription: Subscription) -> VerifiedRevision:
     """Raise InputError if the file is altered, foreign, or older than what the site has."""
     content, fingerprints = verify_file(data, SiteRevision, subscription.maintainer_fingerprint)
-    site_id, parameters = read_card(files / CARD_FILE).site_id, read_joined_parameters(files)
+    card, parameters = read_card(files / CARD_FILE), read_joined_parameters(files)
+    site_id = card.site_id
     if content.site_id != site_id:
         raise InputError(f"the file is for site {content.site_id!r}, not for {site_id!r}")
     if parameters and parameters.region_id != content.region_id:
@@ -102,6 +103,12 @@ def verify_revision(files: Path, data: bytes, subscription: Subscription) -> Ver
     withdrawal_times = dict.fromkeys(withdrawals, content.signed_at) | known_times
     withdrawal_times |= {key: max(x, known_times.get(key, 0)) for key, x in stated_times.items()}
     lost = {key for key, x in withdrawal_times.items() if x > stated_times.get(key, 0)}
+    if subscription.detector_state != "current":
+        entry = excerpt.sites.get(site_id) if excerpt else None
+        is_listed = entry is None or set(entry.detectors) == set(card.detectors)
+        subscription = replace(
+            subscription, detector_state="listed" if is_listed else "unconfirmed"
+        )
     subscription = replace(
         subscription,
         maintainer_fingerprint=fingerprints[-1],

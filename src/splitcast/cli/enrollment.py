@@ -9,7 +9,7 @@ from click.core import ParameterSource
 from msgspec.structs import replace
 
 from splitcast.admin.document_editing import edit_site, read_site
-from splitcast.admin.membership_refresh import sign_card
+from splitcast.admin.membership_refresh import refresh_membership, sign_card
 from splitcast.admin.signed_revisions import ADDRESS_FIELDS
 from splitcast.admin.site_directory import (
     adopt_listed_key,
@@ -182,6 +182,9 @@ def enroll_site(directory: Path, invitation_text: str, **options: Any) -> None:
         click.echo(f"{directory} exists, so it keeps its key, addresses and settings.")
     else:
         click.echo(f"{directory} exists, so it keeps its card and settings; see `site update`.")
+        subscription = read_site(directory, read_subscription)
+        if subscription and subscription.detector_state == "unconfirmed":
+            refresh_membership(directory)  # which compares a restored card with the published one
     send_request(invitation.url, edit_site(directory, lambda files: sign_card(files, invitation)))
     trust = invitation.maintainer_fingerprint
     join_signed_region(directory, invitation.url, trust, options, may_defer=True)
@@ -270,6 +273,7 @@ def update_site(directory: Path, detectors: Path | None, qualify_ids: bool, **ad
         if not changes.keys().isdisjoint(ADDRESS_FIELDS):
             update_subscription(files, is_card_restored=False)
         if detectors:
+            update_subscription(files, detector_state="current")
             write_detector_details(files, details, changes["detectors"])
         card, path = read_card(files / CARD_FILE), files / MANIFEST_FILE
         is_checked = card.detectors != previous_card.detectors and path.exists()

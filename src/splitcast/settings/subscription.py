@@ -4,7 +4,7 @@ import dataclasses
 import hashlib
 import time
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 from msgspec.structs import replace
@@ -21,7 +21,7 @@ from splitcast.settings.site_configuration import (
 )
 from splitcast.system.files import PRIVATE_MODE, read_toml, write_toml
 
-SUBSCRIPTION_VERSION = 2
+SUBSCRIPTION_VERSION = 3
 DEFAULT_POLL_INTERVAL_S = 20.0
 MAX_CARD_HOLD_S = 3600.0
 MIN_POLL_INTERVAL_S = 0.1
@@ -77,6 +77,8 @@ class Subscription(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     key_switch_time: float = 0.0  # when a published rotation finishes, in Unix seconds
     card_hold_time: float = 0.0  # until then, connections with the previous key are being renewed
     is_card_restored: bool = False  # from a backup, so the manifest may have a newer address
+    # A backup's detectors are `unconfirmed`, and not published, unless the last file has the same.
+    detector_state: Literal["current", "unconfirmed", "listed"] = "current"
 
     def has_uninstalled_revision(self, joined: Manifest) -> bool:
         """If so, the `joined` manifest may list a removed neighbor."""

@@ -299,7 +299,7 @@ def _restrict_access(
     if has_restored_settings and MANIFEST_FILE in restored_files:
         changes |= {"is_restricted": True, "listed_fingerprints": ()}  # until the first poll
     if CARD_FILE in restored_files:
-        changes["is_card_restored"] = True
+        changes |= {"is_card_restored": True, "detector_state": "unconfirmed"}
     if changes or {MANIFEST_FILE, IDENTITY_FILE}.intersection(restored_files):
         directory = staging if SUBSCRIPTION_FILE in restored_files else site_directory
         update_subscription(directory, file_digest="", **changes)
