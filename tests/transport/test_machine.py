@@ -98,6 +98,40 @@ def test_hub_at_its_limit_keeps_near_and_far_edges_fresh_and_trains_each_batch_o
     assert not build_status(hub.engine, hub._read_clocks()).problems
 
 
+def create_slow_hub(commit_s, delay_s):
+    """It is at its limit of neighbors, and its frames leave `commit_s` after each step begins."""
+    faults = (
+        Fault(FaultKind.SLOW_DISK, (0,), 0, 200, commit_s),
+        Fault(FaultKind.DELAY, tuple(range(1, 16)), 0, 200, delay_s),
+    )
+    return create_star(15, *faults, budget_bytes_per_s=5000, latency_s=0.002)
+
+
+@pytest.mark.parametrize(
+    "delay_s",
+    [
+        0.05,
+        pytest.param(
+            0.15,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="KJ71: frames are planned before the commit, when few edges are writable",
+            ),
+        ),
+    ],
+)
+def test_hub_with_a_slow_commit_trains_each_batch(steady_embeddings, delay_s):
+    _, batch_counts = measure_star(create_slow_hub(0.2, delay_s), 50)
+    assert min(batch_counts) >= 7
+
+
+def test_hub_with_a_slow_commit_connects_all_distant_neighbors(steady_embeddings):
+    simulator = create_slow_hub(0.2, 0.15)
+    simulator.run_until(60)
+    assert all(edge.connection for edge in get_machine(simulator).edges.values())
+
+
 def test_hub_beyond_its_limit_serves_all_edges_alike_and_warns(steady_embeddings):
     simulator = create_star(30, budget_bytes_per_s=5000)
     fresh_shares, batch_counts = measure_star(simulator, 50)

@@ -1,7 +1,7 @@
 """A site's side of all its edges: the Hellos, the frames in both directions, and the budget."""
 
 import math
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Collection, Iterable, Mapping
 
 import xxhash
@@ -45,6 +45,9 @@ RESERVED_FRACTION = 0.1
 # step also precedes the expiry of its inputs, which saves it a second pass over its connections.
 LEAF_PHASE_FRACTION = 0.6
 HUB_PHASE_FRACTION = 0.3
+# A step may spend the refill that arrives until its frames leave. It assumes the shortest delay of
+# this many steps, since frames that exceed the tokens are late.
+SEND_DELAY_COUNT = 3
 
 SlotDigests = tuple[tuple[int, ...], tuple[int, ...]]  # of the sent slots, and of the received
 
@@ -107,6 +110,9 @@ class NeighborExchange:
         self.on_discard: Callable[[str, Instant], None] = lambda neighbor_id, now: None
         self._clock, self._model_id = clock, checkpoint.model_id
         self._last_send_time = -math.inf
+        self._planning_time: float | None = None  # of the frames, until the first ones are taken
+        # From the planning of the last steps' frames to their first write: computing and saving.
+        self._send_delays_s = deque([0.0], SEND_DELAY_COUNT)
 
     def configure(
         self,
@@ -163,7 +169,8 @@ class NeighborExchange:
     ) -> None:
         """Plan the frames of `step`. Without `get_rows` they are heartbeats."""
         window, bucket = window or SendWindow(self.neighbors, math.inf), self.bucket
-        allowance = bucket.get_step_allowance(now.monotonic, self.step_period_s)
+        self._planning_time, delay_s = now.monotonic, min(self._send_delays_s)
+        allowance = bucket.get_step_allowance(now.monotonic, self.step_period_s, delay_s)
         advance = LIVE_ADVANCE_FRACTION * bucket.refill_rate * self.step_period_s
         byte_limits = (
             min(window.byte_limit, allowance + advance),
@@ -250,6 +257,9 @@ class NeighborExchange:
         return self._create_frames({neighbor_id: ()}, now)
 
     def take_frames(self, neighbor_ids: Iterable[str], now: Instant) -> dict[str, Frame]:
+        if self._planning_time is not None:
+            self._send_delays_s.append(now.monotonic - self._planning_time)
+            self._planning_time = None
         step, messages = self._clock.get_step(now.monotonic, self.phase), {}
         for neighbor_id in neighbor_ids:
             del self.unsent_costs[neighbor_id]

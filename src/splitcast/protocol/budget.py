@@ -43,9 +43,13 @@ class TokenBucket:
             self._tokens = self.burst
         return self._tokens
 
-    def get_step_allowance(self, monotonic: float, step_period_s: float) -> float:
-        """Return the bytes that a step may send. A refill that exceeds the burst is paced."""
-        return self.get_tokens(monotonic) + max(self.refill_rate * step_period_s - self.burst, 0.0)
+    def get_step_allowance(self, monotonic: float, step_period_s: float, delay_s: float) -> float:
+        """Return the bytes that a step may send from `delay_s` after `monotonic` on.
+
+        A refill that exceeds the burst is paced.
+        """
+        token_count = min(self.get_tokens(monotonic) + self.refill_rate * delay_s, self.burst)
+        return token_count + max(self.refill_rate * step_period_s - self.burst, 0.0)
 
     def get_refill_time(self, monotonic: float, token_count: float = 0.0) -> float:
         """Return the time, from `monotonic` on, at which the bucket has `token_count` tokens."""

@@ -167,6 +167,10 @@ class PeerMachine:
                 # One frame in flight per edge bounds what TCP retransmits, or sends after a heal.
                 if edge.connection and not connection.statistics.unacknowledged_bytes:
                     writable_ids.append(key)
+        # With a slow commit and a long round trip, the window has room only just before a send.
+        for attempt in list(self.attempts.values()):
+            if attempt.state is State.QUEUED and now.monotonic >= attempt.admission_time:
+                self._admit_attempt(attempt, now)
         self._update_window(now)
         if self._may_have_duplicates:
             self._report_duplicates(now)
