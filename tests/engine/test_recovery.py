@@ -240,6 +240,16 @@ def test_unanswered_start_with_a_wrong_wall_clock_does_not_move_the_step(driver)
     assert start_driver(saved_state, 30 * 86400).start_serving().step < driver.step + 100
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="KJ62: it looks like a restart with a right clock"
+)
+def test_unanswered_start_from_an_old_disk_with_a_slow_clock_lowers_no_step(driver):
+    old_disk = SavedState(Provenance.SAVED, driver.engine.checkpoint)
+    driver.advance_time(86400)
+    driver.run_steps()
+    assert start_driver(old_disk, 10).start_serving().step >= driver.step
+
+
 @pytest.mark.parametrize("seed", range(24))
 def test_lost_or_restored_site_never_takes_its_step_from_its_clock_alone(driver, seed):
     """A neighbor of another wire version sends no frame, like an unreachable one."""

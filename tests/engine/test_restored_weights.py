@@ -60,3 +60,16 @@ def test_each_step_saves_the_arrays_in_use_across_changes_of_the_site(tmp_path, 
                 in_use = read_arrays_in_use(engine.model)
                 assert [x for x in saved | in_use if saved.get(x) != in_use.get(x)] == []
     assert 0 < engine.checkpoint.idle_count < 100
+
+
+def test_replaced_weights_are_not_served_before_a_step_has_saved_them():
+    driver = EngineDriver().start_serving()
+    engine, saved_forecaster = driver.engine, driver.engine.serving_publisher.snapshot.forecaster
+    options = dataclasses.replace(engine.options, model=ModelConfig(weights="local"))
+    engine.reconfigure(driver.manifest, driver.history, options, driver.now)
+    driver.replace_model()
+    assert engine.serving_publisher.snapshot.forecaster is saved_forecaster
+    driver.run_steps()
+    saved_forecaster = engine.serving_publisher.snapshot.forecaster
+    driver.replace_model()
+    assert engine.serving_publisher.snapshot.forecaster is not saved_forecaster

@@ -139,7 +139,6 @@ def test_time_that_is_a_year_ahead_at_a_loss_withholds_only_the_past(wrong_time)
     assert not ledger.is_withheld(START_WALL + 60)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PV4: no other clock contradicts it")
 def test_unanswered_upgrade_with_a_clock_that_is_ahead_withholds_only_the_past():
     driver = EngineDriver(saved_state=create_state_without_pools("upgraded"))
     driver.now = Instant(driver.now.monotonic, driver.now.wall + 365 * 86400)
@@ -160,6 +159,24 @@ def test_lost_site_that_no_neighbor_remembers_withholds_up_to_the_later_clock(
         driver.deliver_frame(FIRST, wall=START_WALL + elapsed_s, region_time=1.001 * elapsed_s)
         driver.run_steps()
     assert driver.engine.model._network.ledger.is_withheld(START_WALL + 29 * 86400)
+
+
+def test_upgrade_withholds_up_to_the_saved_step_if_its_wall_clock_was_behind():
+    checkpoint = create_state_without_pools("upgraded").checkpoint
+    checkpoint = replace(checkpoint, region_time=checkpoint.region_time + 1.001 * 86400)
+    driver = EngineDriver(saved_state=SavedState(Provenance.SAVED, checkpoint))
+    driver.now = Instant(driver.now.monotonic, START_WALL + 2 * 86400)
+    ledger = driver.start_serving().engine.model._network.ledger
+    assert ledger.is_withheld(START_WALL + 86400 - 60)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="KJ35: no input shows the lost steps' times"
+)
+def test_lost_site_withholds_its_past_although_all_clocks_are_behind():
+    last_sent_time = START_WALL + 86400
+    driver = start_with_clock_leads(SavedState(Provenance.LOST), 0, 0)
+    assert driver.engine.model._network.ledger.is_withheld(last_sent_time)
 
 
 def start_with_clock_leads(saved_state, own_lead_s, neighbor_lead_s):

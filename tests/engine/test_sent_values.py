@@ -152,10 +152,16 @@ def create_two_block_site(monkeypatch, stopped_row_count):
     return site
 
 
-def test_correction_in_a_stopped_block_gives_no_time_a_second_value(monkeypatch):
-    site = create_two_block_site(monkeypatch, DAY_ROWS)
+@pytest.mark.parametrize(
+    ("stopped_row_count", "rows"),  # only that block still reads them
+    [(DAY_ROWS, slice(150, 250)), (12, slice(DAY_ROWS + 76, DAY_ROWS + 88))],
+)
+def test_correction_in_a_stopped_block_gives_no_time_a_second_value(
+    monkeypatch, stopped_row_count, rows
+):
+    site = create_two_block_site(monkeypatch, stopped_row_count)
     before = site.encode_past() | {0: site.encode_live()}
-    change_first_detector(site, "correction", slice(150, 250))  # only that block still has them
+    change_first_detector(site, "correction", rows)
     after = site.encode_past() | {0: site.encode_live()}
     first, second = (np.array([item[time] for time in before]) for item in (before, after))
     assert np.abs(second - first)[second.any(axis=2)].max() < 0.03
@@ -218,6 +224,17 @@ def test_new_block_at_the_address_of_a_former_one_is_compared(monkeypatch):
     after = site.encode_past()
     first, second = (np.array([item[time] for time in before]) for item in (before, after))
     assert np.abs(second - first)[second.any(axis=2)].max() < 0.03
+
+
+@pytest.mark.parametrize("history_days", [2, 4])
+def test_change_of_the_window_is_no_change_of_the_readings(history_days):
+    site = Site(history_days=3)
+    site.encode_past()
+    parameters = replace(site.manifest.parameters, history_days=history_days)
+    site.run_steps()
+    site.manifest = replace(site.manifest, parameters=parameters)
+    site.start_engine(SavedState(Provenance.SAVED, site.engine.checkpoint))
+    assert site.encode_time(FIRST_ROW - 100) == [True, True]
 
 
 def test_pools_of_a_release_without_digests_are_not_sent_again():

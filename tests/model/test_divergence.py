@@ -5,6 +5,8 @@ import pytest
 from numpy.testing import assert_allclose
 
 from splitcast.model.config import ModelConfig
+from splitcast.model.correlations import KIND_COUNT, CorrelationMeter, create_sums
+from splitcast.model.network import CHANNEL_LIMIT
 from splitcast.model.update_budget import UpdateBudget
 from tests.model.support import NOON, LockstepRegion
 
@@ -29,3 +31,12 @@ def test_online_member_that_has_diverged_is_not_served(deviation):
     assert_allclose(
         region.get_prediction("a", use_neighbors=False).values, expected.values, rtol=0.1
     )
+
+
+def test_correlation_sums_fit_their_saved_type_at_any_average_interval():
+    meter = CorrelationMeter(create_sums(1, 1, 1))
+    signals, slots = np.ones((2, KIND_COUNT, 1), "f4"), np.full((2, 1, 6), CHANNEL_LIMIT, "f4")
+    for _ in range(50_000):
+        meter.add_rows(signals, signals, slots)
+    meter.sum_rows()
+    assert meter.sums.max() < np.finfo(np.float16).max

@@ -2,6 +2,7 @@ import pytest
 
 from splitcast.model.config import ModelConfig
 from splitcast.model.update_budget import UpdateBudget
+from tests.model.support import LockstepRegion
 from tests.model.support import NOON
 
 CONFIG = ModelConfig(updates_per_data_day=100, full_budget_days=10, annealing_updates=10)
@@ -31,3 +32,14 @@ def test_a_day_of_readings_allows_the_same_total_at_any_step_rate(
         budget.add_data(observed_days, NOON + 3600 * hour)
         total += spend_updates(budget, updates_per_hour)
     assert total == pytest.approx(expected)
+
+
+def test_restart_with_an_unloaded_history_keeps_the_budget():
+    region = LockstepRegion({"a": 6, "b": 6})
+    region.train_steps(8)
+    loaded, remaining = region.histories["a"], region.models["a"].get_state()["counters"][-2]
+    region.clear_history("a").is_loaded = False
+    region.train_steps(1, 8)
+    region.histories["a"] = loaded
+    region.train_steps(1, 9)
+    assert remaining - 2 <= region.models["a"].get_state()["counters"][-2] < remaining

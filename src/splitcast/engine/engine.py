@@ -194,7 +194,9 @@ class Engine:
         inputs = _get_model_inputs(manifest, self.site_id, options.model)
         has_new_model = inputs != _get_model_inputs(self.manifest, self.site_id, self.options.model)
         if has_new_model := has_new_model or history is not self.history:
+            is_unsaved = self.model.has_discarded_state
             self.model = self.model.reconfigure(manifest, options.model, _get_partition(history))
+            self.model.has_discarded_state |= is_unsaved
         self.manifest, self.parameters = manifest, manifest.parameters
         self.history, self.options = history, options
         self._configure_exchange()
@@ -331,6 +333,7 @@ class Engine:
         self._has_waited_for_disk = 0 < overdue_s <= disk_wait_s
         self._next_due_time += min(max(overdue_s, 0.0), disk_wait_s)
         self._pending = self.commit_error = None
+        self.model.has_discarded_state = False
         self._is_checkpoint_current = self.recovery.has_saved_step = True
 
     def publish_step(self) -> None:

@@ -164,11 +164,14 @@ class Recovery:
         The local clock may be behind, or may have been ahead. The region clock never goes backward,
         so a time that is far ahead of it, and of all neighbors, has not been reached.
 
+        Without missing steps, the local clock counts only up to the saved region time.
         With `has_missing_steps`, the region clock and the records may predate those steps, so the
         latest wall clock counts too. A neighbor's counts up to MAX_REGION_LAG_S ahead of the region
         clock, so that its error cannot withhold the embeddings for longer.
         """
-        own_time = max(now.wall, self._saved_wall_time, self.last_seen_time)
+        saved_time = self._created_at + self._saved_region_time / (1 + DRIFT_MARGIN)
+        local_time = now.wall if has_missing_steps else min(now.wall, saved_time)
+        own_time = max(local_time, self._saved_wall_time, self.last_seen_time)
         elapsed_s = self._clock.get_time(now.monotonic) / (1 + DRIFT_MARGIN)
         region_wall = self._created_at + elapsed_s
         walls = [now.wall + item.wall_clock_skew_s for item in self._neighbors if item.frame]

@@ -17,6 +17,7 @@ from splitcast.schema.arrays import Floats
 
 KIND_COUNT = 3
 MEMORY_ROW_COUNT = 8000
+MAX_PENDING_BATCH_COUNT = 1024  # between two decays, so that the sums stay within float16
 _EXPECTED_CHANGE = 1  # index of the 60-minute expectation
 _SLOT_CHANNELS = [0, 0, LIVE_CHANNEL_COUNT + _EXPECTED_CHANGE]
 
@@ -31,6 +32,8 @@ class CorrelationMeter:
     def add_rows(self, receivers: Floats, own: Floats, embeddings: Floats) -> None:
         """The arguments are those of `get_detector_signals`, and the neighbors' slots [B, S, C]."""
         self._rows.append((receivers, own, embeddings))
+        if len(self._rows) == MAX_PENDING_BATCH_COUNT:
+            self.sum_rows()
 
     def sum_rows(self) -> None:
         """Move the rows that were added since the last call into `sums`."""

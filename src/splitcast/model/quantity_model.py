@@ -137,7 +137,9 @@ class QuantityModel:
     ) -> TrainResult:
         """Make one update. The labels of `batch` count only if it has this model's quantity."""
         # Only an update may change the state, because a step without one does not save it.
-        if self._credited != (credited := (history, history.version)):
+        credited = history, history.version
+        # The days of a block that is still loading would later count as new ones.
+        if self._credited != credited and all(block.is_loaded for block in history.blocks):
             self._credited = credited
             self._budget.add_data(history.get_observed_days(), history.latest_timestamp or 0)
         result = self._backpropagate_labels(batch, embeddings, mask)

@@ -16,7 +16,7 @@ from splitcast.model.levels import summarize_window
 from splitcast.model.window import QUANTITIES
 from splitcast.schema.arrays import Floats, Integers, average_trailing_rows
 from splitcast.schema.quantities import Quantity
-from splitcast.schema.time_grid import DAY_S, HOUR_S
+from splitcast.schema.time_grid import DAY_S, HOUR_S, TimeGrid
 
 RECENT_SPAN_S = 2 * HOUR_S  # of the readings before an origin that its recent digest covers
 LEVEL_CODE_COUNT = 2 * len(QUANTITIES)
@@ -35,24 +35,25 @@ def compute_recent_digests(history: History, origins: Integers) -> Integers:
 def list_digest_days(history: SiteHistory | History, end_time: int) -> range:
     """Return the days of `compute_day_digests` that the model can read, and that it can digest.
 
-    The model's oldest hour means begin an hour before the window. Readings are kept a day longer.
+    A block's oldest hour means begin an hour before its window, and the window of a block that is
+    sent lags by up to RECENT_SPAN_S. Readings are kept a day longer.
     """
     grid = history.grid
-    window_s = grid.window_days * DAY_S
-    window_start = (history.latest_timestamp or 0) + grid.interval_s - window_s
-    first_day = max(end_time - window_s, window_start - HOUR_S, 0) // DAY_S
-    start = max(first_day * DAY_S, end_time - window_s)
+    window_start = (history.latest_timestamp or 0) + grid.interval_s - grid.window_days * DAY_S
+    first_time = _get_first_time(grid, end_time)
+    first_day = max(first_time, window_start - RECENT_SPAN_S - HOUR_S, 0) // DAY_S
+    start = max(first_day * DAY_S, first_time)
     is_expired = start < window_start - DAY_S + _MARGIN_BIN_COUNT * grid.bin_s
     return range(first_day + is_expired, end_time // DAY_S + 1)
 
 
 def compute_day_digests(history: History, days: range, end_time: int) -> Integers:
-    """Return [day, D] for `days` since 1970, of the window of readings that ends at `end_time`."""
+    """Return [day, D] for `days` since 1970, of a window and an hour that end at `end_time`."""
     results, bin_s = history.past_results, history.grid.bin_s
     kept_until = min((history.latest_timestamp or 0) - PAST_AGE_S, end_time)
     digests = np.zeros((len(days), len(history.detector_ids)), np.int64)
     for index, day in enumerate(days):
-        start = max(day * DAY_S, end_time - history.grid.window_days * DAY_S)
+        start = max(day * DAY_S, _get_first_time(history.grid, end_time))
         key, stop = (compute_day_digests, start), (day + 1) * DAY_S
         if stop < kept_until and key in results:
             digests[index] = results[key]
@@ -91,6 +92,10 @@ def compute_level_codes(history: History) -> Integers:
             levels[index] = summarize_window(history, quantity).compute_levels()
     codes: Integers = np.rint(1000 * np.log(levels)).astype(np.int64)
     return codes.reshape(LEVEL_CODE_COUNT, -1)
+
+
+def _get_first_time(grid: TimeGrid, end_time: int) -> int:
+    return end_time - grid.window_days * DAY_S - HOUR_S
 
 
 def _read_old_means(history: History, end_times: Integers, quantity: Quantity) -> Floats:

@@ -196,7 +196,7 @@ class SentReadings:
 
     def _replace_table(self, history: SiteHistory | History, sealed_time: int) -> Integers:
         """Return, by column, the start of the first day whose digest differs from the saved one."""
-        saved, row_count = self._table, history.parameters.history_days + 1
+        saved, row_count = self._table, history.parameters.history_days + 2
         # The pools that the ledger has of a detector without digests are of unknown readings.
         starts = self._fill_columns(0)
         digests_by_time: dict[int, Integers] = {}
@@ -214,7 +214,7 @@ class SentReadings:
             expected = saved[_RING_START + days % (len(saved) - _RING_START)]
             is_changed = (digests != expected) & (expected != _UNKNOWN)
             if (saved_count := len(saved) - _RING_START) != row_count:  # their first days differ
-                is_changed &= (days > saved_time // DAY_S + 1 - min(saved_count, row_count))[
+                is_changed &= (days > saved_time // DAY_S + 2 - min(saved_count, row_count))[
                     :, None
                 ]
             times = np.where(is_changed, days[:, None] * DAY_S, _NEVER).min(axis=0, initial=_NEVER)
