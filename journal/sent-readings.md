@@ -29,6 +29,17 @@ Expiring whole days instead would change the forecasts and enlarge the rings. Di
 In an hourly replay of 4 days at 48 detectors of each of PEMS04, LUZERN, METR-LA and AMSTERDAM, with a window of 7 days, no digest changed falsely, in the running history or in a rebuilt one.
 All of a block's digests took 0.7 to 1.8 ms there without the cache, on a busy machine. The new one is computed once an hour for each chunk, and at the start.
 
+## A block that is behind
+A block whose newest reading precedes the sealed time has no profile in any sent row, until it catches up. Its pools are dead detectors' at that moment, so a neighbor's forecast loses only their usual curve.
+A block that lags less reads up to an hour before the digests' window, so that window is an hour longer, and the ring has `history_days` + 2 rows. A saved table with the shorter ring is compared like one of another
+`history_days`: without its first two days. Six tables of the earlier code, from different hours of the day, blocked no pool.
+
+| Alternative, not built | Why not |
+|---|---|
+| A digest of each block's older readings | It cannot be compared once a backfill has advanced the block's window, so each backfill would block the whole past. |
+| Hide the older readings in the inputs | The levels and the live inputs' caches read them too, and the site's own forecast needs them. |
+| Let the sealed time follow the slowest block | The other blocks' unsealed readings would exceed the 2 hours that a live version's digest covers. |
+
 ## The live value of a blocked pool
 At first, a block emptied the live slot too, so constant corrections kept a site's embeddings empty ([MB19](bugs/bug-mb19-corrections-withhold-live-embeddings.md)). `model/held_pools.py` now keeps the
 last live labels and inputs of each detector, and gives them to a blocked pool until the origin moves. The rules for pools still apply to them, so new settings take effect at once.

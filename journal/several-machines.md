@@ -153,7 +153,9 @@ The hub did not collapse, as in run 4, and held no election without a fault.
 | Of the whole hub, with slow disks | 0 | 18; 33 | 22.8 | 14.6 |
 | Of everything | | | 25.9 | 18.3 |
 
-The edges omit those from one site of 11 detectors, which a neighbor did not use for 9 minutes from the top of an hour, although they were connected. It probably sent empty embeddings; its status was not recorded. With them, the checker's figure is infinite in most rows.
+The edges omit those from one site of 11 detectors, which a neighbor did not use for 9 minutes from the top of an hour, although they were connected. With them, the checker's figure is infinite in most rows.
+Its status was not recorded, but a replay of the six sites of that size shows a cause in the benchmark. Each has 7 live detectors, and the feed of a probed site omits 3 of those. The pools of the first hour still have them.
+The next hour's pools are formed from the other 4, and in four of the six sites no group has 3 of those, so the site sends zeros from the top of that hour on, as the privacy rules demand. Without the probes, none of the six sent zeros in 3 hours.
 
 - **P4: 366 responses of two small sites had tags over 3 steps behind real time,** just after the power loss of everything. Both sites' clocks were 7 s behind, and they resumed at step 1687 when real time gave 1700.
   Their neighbors had saved step 1677 at most before the loss, so the tagged step 1686 was made after the restart, under 1.3 s before the two responses that the checker printed. The inputs were therefore fresh, and the numbers were low.

@@ -15,6 +15,4 @@ The rates were planned with the headers of IPv4.
 
 **Limit.** A host name that resolves to IPv6 is still planned as IPv4.
 
-**Not reproduced.** [A run on several machines](../several-machines.md) saw 7.5 batches a minute on the worst edge of a replicated hub, at round trips of 100 and 300 ms.
-In the simulator, a hub without replicas trained every edge on 8 of 8 batches with 15 and 60 neighbors at that share of the budget, at delays of 0, 50 and 150 ms, also when it returned each edge's gradients in only one cycle.
-So the cause is probably in the replicated commit or the CPU time, which that setup lacks. Nothing was changed for it.
+The worst edge of a replicated hub has another cause: [KJ71](bug-kj71-slow-commit-starves-edges.md).

@@ -15,5 +15,9 @@ After a correction of one detector, 15 of 18 times that were sent twice differed
 
 **The oldest day.** The first fix had no digest for the window's partly expired day. It [has one now](../sent-readings.md#the-oldest-day): `test_correction_in_the_oldest_day_gives_no_time_a_second_value`, and tests/model/test_reading_digests.py.
 
-**Limits.** Readings that have left the site's window are compared for only an hour. A block whose feed has stopped still reads them, and so does the oldest hour mean after a stop of about a day.
+**A block that is behind.** Each block's window ends at its own newest reading, and the digests end at the site's sealed time. So a stopped block read days that had no digest, and a late one up to an hour.
+With a window of 2 days, a correction there moved a sent channel by 0.81 and by 0.29. A block whose newest reading precedes the sealed time now [counts as dead](../sent-readings.md#a-block-that-is-behind), and the digests begin an hour earlier.
+The tests are `test_correction_in_a_stopped_block_gives_no_time_a_second_value` and `test_block_is_withheld_only_while_it_is_hours_behind`.
+
+**Limits.** After a stop of about a day, the oldest hour mean can read an hour that has no digest. All members' profiles have lost a day then, so the difference is not one member's alone.
 A chunk whose groups change forgets the live versions of that one interval.

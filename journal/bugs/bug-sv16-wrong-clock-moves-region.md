@@ -15,6 +15,9 @@ right, and the disk is an image of time t, after which the site has served 30 da
 demands the jump and P8 forbids waiting. Once the step is served, neighbors must follow it or lose the edge for 30 days. Comparing boot ids
 was rejected on paper: wall clocks go wrong at reboots, and a machine snapshot restores the id.
 
+A model that did not write this argument checked it, and it holds. The kernel's flag for a synchronized clock does differ between the two runs, but many hosts and containers never set it, and P8 forbids those to wait.
+The systemd units start after `time-sync.target`.
+
 **Why SV2's fix stays.** 0.5.0 capped this jump at 91 days, so an error beyond that now moves the steps further. The cap prevented no jump, and a
 larger one has the same effects as a small one: it breaks no promise by itself. But the cap took the step back by months with right clocks, which
 breaks P5. By the two runs above, any cap does that for a disk that is older than the cap.

@@ -1,6 +1,6 @@
 # SV17: with a wrong clock a step can go backward, and an input was too old
 
-State: fixed where the site knows of the loss; the rest is a limit in docs/promises.md
+State: fixed where the site knows of the loss; the rest is [KJ62](bug-kj62-old-disk-and-slow-clock-lower-step.md)
 
 Recorded in [step-rollback.md](../step-rollback.md) and [peer-protocol.md](../peer-protocol.md), by models.
 
@@ -17,6 +17,5 @@ Two rollbacks were avoidable, because a clock provably is or was wrong, as after
 The rest has no fix. Take an isolated site that saves step s at time t. In one run it restarts at t + 10 s. In another it serves for a day,
 and then restarts from an image of time t with a clock that shows t + 10 s. Its disk, clocks and frames are the same in both. P8 requires
 it to serve in the first, and any step that it picks is too low for a long enough second run.
-`test_lost_site_without_neighbors_and_with_a_wrong_clock_resumes_above_its_step` is expected to fail.
 
 Since 0.7.0 a lost or restored site without neighbors waits for `site force-recovery`, whatever its clock shows: [recovery-without-a-neighbor.md](../recovery-without-a-neighbor.md).

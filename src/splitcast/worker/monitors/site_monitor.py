@@ -177,7 +177,7 @@ def list_withholding_problems(engine: Engine, origin: int) -> list[Problem]:
         return []
     message = (
         f"this site sends zeros as its embeddings until {format_timestamp(limit)}: its clock is "
-        "behind, or a clock was ahead at its start after a restore, a lost state or an upgrade"
+        "behind, or a clock was ahead at its start after a restore or a lost state"
     )
     remedy = (
         "correct the clocks of this host and of its neighbors; if the problem remains, wait, or "
