@@ -2,8 +2,7 @@ import pytest
 
 from splitcast.model.config import ModelConfig
 from splitcast.model.update_budget import UpdateBudget
-from tests.model.support import LockstepRegion
-from tests.model.support import NOON
+from tests.model.support import NOON, LockstepRegion
 
 CONFIG = ModelConfig(updates_per_data_day=100, full_budget_days=10, annealing_updates=10)
 
