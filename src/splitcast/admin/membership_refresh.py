@@ -167,7 +167,7 @@ def _publish_card(directory: Path, is_poll: bool) -> bool:
     registrar_url, card_digest, request = prepared
     send_request(registrar_url, request)
     changes = {"card_digest": card_digest, "card_hold_time": 0.0, "detector_state": "current"}
-    _edit_site(directory, partial(update_subscription, **changes))
+    _edit_site(directory, lambda files: update_subscription(files, **changes))
     return True
 
 
