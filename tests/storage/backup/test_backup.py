@@ -26,6 +26,7 @@ from splitcast.settings.site_configuration import (
     write_settings,
 )
 from splitcast.storage.backup.backup_file import create_backup, open_backup, restore_backup
+from splitcast.storage.backup.restoration import Restoration
 from splitcast.storage.backup.salvage import LossError
 from splitcast.storage.common.commit_marker import open_version_marker
 from splitcast.storage.common.lock import lock_site_directory
@@ -828,3 +829,30 @@ def test_older_backup_with_an_undone_import_lists_no_later_post(site, tmp_path):
     write_flow(site, [100], 6)
     restore_backup(newer, site)
     assert restore_and_compare(older, site).keys() <= {50}
+
+
+@pytest.mark.parametrize("ending", ["interrupted", "finished", "finalized"])
+def test_restore_keeps_an_undo_that_has_run_since_it_began(site, tmp_path, ending):
+    with closing(ReadingStore(site / "state", 60)) as store:
+        planner = ChangePlanner(store, 1)
+        block = create_block([100, 10_000], flow=7)
+        run_operations(store.apply_operation, planner.plan_import([block], "wrong"))
+        (change,) = store.list_changes()
+    backup_path, read_layers = create_backup(site, tmp_path)[0], Restoration._read_layers
+
+    def undo_and_read_layers(self, source, index):
+        if changes:
+            planner = ChangePlanner(self._store, 1)
+            operations = planner.plan_reversal(changes.pop(), True)
+            count = 1 if ending == "interrupted" else None
+            run_operations(self._store.apply_operation, itertools.islice(operations, count))
+            if ending == "finalized":
+                operations = planner.plan_finalization(change, time.time())
+                run_operations(self._store.apply_operation, operations)
+        return read_layers(self, source, index)
+
+    changes = [change]
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Restoration, "_read_layers", undo_and_read_layers)
+        assert restore_and_compare(backup_path, site)[100] == (None, 7)
+    assert 100 not in read_flows(site / "state")

@@ -214,7 +214,7 @@ class Restoration:
 
     def _read_chunk_pairs(self, indexes: Sequence[int] | None = None) -> Iterator["_ChunkPair"]:
         sources = self._store, self._backup
-        stored_ids, saved_ids = map(_read_undone_ids, sources)
+        saved_ids = _read_undone_ids(self._backup)
         with self._backup.open_records() as records:
             final_ids = {item.change_id for item in records.list_final_changes() if item.is_undone}
         restore_ids = {
@@ -227,6 +227,7 @@ class Restoration:
         for index in self._list_indexes(bool(saved_ids)) if indexes is None else indexes:
             stored, saved = (self._read_layers(source, index) for source in sources)
             start, interval_s = index * self._store.chunk_span_s, self._store.interval_s
+            undone_ids = {layer.change_id for layer in stored if layer.is_undone}
             stored = [layer for layer in stored if not layer.is_undone]
             has_expired = 0 != self._expiry_end > start and (
                 not stored or has_imported_content(stored)
@@ -241,11 +242,18 @@ class Restoration:
                     interval_s,
                     stored,
                     saved,
-                    stored_ids,
+                    undone_ids | self._select_undone_ids(saved),
                     saved_ids,
                     restore_ids,
                     has_expired,
                 )
+
+    def _select_undone_ids(self, saved: list[Layer]) -> set[str]:
+        """Return the changes of `saved` that the store has undone, even during this restore."""
+        change_ids = {layer.change_id for layer in saved if layer.change_id}
+        with self._store.open_records() as records:
+            changes = (records.read_change(x) or records.read_final_change(x) for x in change_ids)
+            return {change.change_id for change in changes if change and change.is_undone}
 
     def _list_indexes(self, includes_stored: bool) -> list[int]:
         with self._backup.open_records() as records:
