@@ -156,12 +156,16 @@ def test_restored_request_ids_displace_none_and_expire_in_order(store, monkeypat
     assert post_requests("4", "5") == {*"345"}
 
 
-def test_posts_leave_disk_space_for_a_finalization(store, monkeypatch):
+@pytest.mark.parametrize("has_reserve", [False, True])
+def test_posts_leave_disk_space_for_a_finalization(store, monkeypatch, has_reserve):
     used_bytes = import_history(store)
     post = plan_post(create_block([0], flow=1))
     store.preview_operation(post)
     store.require_capacity(post)
-    monkeypatch.setattr(store.environment, "reserve_pages", lambda size: size < used_bytes // 2)
+    if has_reserve:  # which leaves nothing for a replica's log
+        monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=500_000))
+    else:
+        monkeypatch.setattr(store.environment, "reserve_pages", lambda size: size < used_bytes // 2)
     with pytest.raises(StorageError, match="No space left"):
         store.require_capacity(post)
     run_plan(store, "plan_deletion", None, None, None)

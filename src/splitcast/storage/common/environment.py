@@ -7,6 +7,7 @@ import ctypes
 import errno
 import fcntl
 import os
+import shutil
 import tempfile
 import threading
 from collections.abc import Callable, Iterable, Iterator
@@ -146,6 +147,11 @@ class Environment:
                     return False
             self._reserved_end = end + byte_count
         return True
+
+    def count_available_bytes(self) -> int:
+        """Return the free space of the file system."""
+        with _translate_errors(self.directory):
+            return shutil.disk_usage(self.directory).free
 
     def count_free_bytes(self) -> int:
         """Return the size of the file's pages without records."""

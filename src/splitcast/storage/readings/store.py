@@ -209,12 +209,18 @@ class ReadingStore:
             )
 
     def _reserve_space(self) -> bool:
-        """Return whether the operations that free space would still have room for their writes."""
+        """Return whether the operations that free space would still have room for their writes.
+
+        As much must be free outside the store, since a replica first writes them to its log.
+        """
         environment = self.environment
         used_bytes = environment.count_used_bytes()
         min_bytes = min(used_bytes, LARGE_SITE_RESERVED_BYTES) * self._has_large_chunks
         byte_count = min(max(used_bytes // 4, min_bytes), MAX_RESERVED_BYTES)
-        if byte_count < MIN_RESERVED_BYTES or environment.reserve_pages(byte_count):
+        if byte_count < MIN_RESERVED_BYTES:
+            return True
+        has_reserve = environment.reserve_pages(byte_count)
+        if has_reserve and environment.count_available_bytes() > byte_count:
             return True
         return environment.count_free_bytes() > byte_count
 
