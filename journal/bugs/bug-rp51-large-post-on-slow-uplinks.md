@@ -1,6 +1,6 @@
 # RP51: a large post stops replicas that all have slow uplinks
 
-State: open, attempt failed
+State: fixed
 
 A lead of the independent tester `scale`, a model, which a developer repeated in 3 of 3 runs. With uplinks of 6 Mbit/s, one post of 900,000
 readings failed, and at least two replicas answered 503 for over 3 s.
@@ -28,3 +28,6 @@ The lease ended 8 to 12 s after each election, and the same replica was elected 
 Two replicas' links could carry that load. [A window for the clients' responses](../saturated-uplinks.md) has fixed this trigger. It does not limit the entries of a large post.
 
 The [release check on several machines](../several-machines.md) lost the lease three times with no fault or restart of a replica. The trainer's link was measurably congested in two of them.
+
+**Fixed since.** The text above describes the first attempt. Each connection between replicas now has [a window that follows the queue's delay](../paced-links.md); that entry has the measurements and the cost.
+Test: tests/replica/test_paced_writer.py bounds the delay. The simulator's test now has a queue with that bound, since the window lies below the protocol that it simulates.

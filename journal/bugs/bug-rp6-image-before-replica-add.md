@@ -1,6 +1,6 @@
 # RP6: an image from before a change of members splits the site
 
-State: documented limit
+State: open, no fix is possible
 
 Found by the independent tester `known`, a model. An image from before the first `replica add` ran as a site of its own,
 and both halves confirmed posts. An image from before a voter was replaced formed a majority with the removed voter.
@@ -33,3 +33,5 @@ variant `_without_a_neighbor`, `test_isolated_image_confirms_nothing_before_a_re
 
 Since 0.7.0: docs/replicas.md states the rest as a limit. A test of that limit replaces the expected failure. The text above describes 0.6.0.
 Test: `tests/end_to_end/test_replica_images.py::test_isolated_image_keeps_its_posts_until_a_replica_stops_it`.
+
+**Checked again.** The argument holds, so the expected failure is back: `test_isolated_image_confirms_nothing_after_a_reboot`. Such a start now always reports `readings_unverified` (ST22).

@@ -1,6 +1,6 @@
 # SE2: an undo drops a later post's pending part of format 2
 
-State: documented limit
+State: open, no fix is possible
 
 Found by the independent tester `store-final`, a model.
 
@@ -13,3 +13,5 @@ Found by the independent tester `store-final`, a model.
 
 **In 0.7.0.** A redo brings the part back: `test_pending_part_of_unknown_origin_is_undone_and_redone`.
 See [the design](../undo-by-request.md).
+
+**Checked again.** The argument holds: the two stores are equal, and need different results. The third case of that test is expected to fail.

@@ -1,6 +1,6 @@
 # ST13: after 90 days, a restore reverts deletions and corrections
 
-State: fixed, but for a documented limit
+State: open, no fix is possible
 
 Found by the independent tester `review`, a model.
 
@@ -14,3 +14,5 @@ Found by the independent tester `review`, a model.
   have the same bytes in every record, and only the second must get x from the backup.
   `test_older_backup_does_not_revive_what_format_2_has_finalized_as_undone` is expected to fail.
 - **In 0.7.0:** What 0.5.0 has finalized is a limit in docs/backups.md. Such readings return as a change that can be undone (`test_import_whose_undo_left_no_trace_returns_as_a_change_that_can_be_undone`). See ../restore-fills-gaps.md.
+
+**Checked again.** The argument holds for what 0.5.0 has finalized, and its expected failure is back.

@@ -1,6 +1,6 @@
 # ST30: a failed post can overwrite a correction at another replica
 
-State: documented limit
+State: open, no fix is possible
 
 Found by the independent tester `known`, a model.
 
@@ -15,3 +15,7 @@ Found by the independent tester `known`, a model.
 
 **In 0.7.0.** The delayed post is a change of its own: `test_correction_that_a_delayed_post_at_another_replica_replaced_can_be_brought_back`.
 That test replaces the expected failure. See [the design](../undo-by-request.md).
+
+**Checked again.** The argument holds. If its client still waits, the post is concurrent with the correction, and either order is right. If the client has left, the site drops the post once it sees the closed connection.
+What remains is a post that overtakes the end of its own connection. The site then reports `readings_overwritten`.
+The expected failure is back, in tests/worker/endpoints/test_readings_endpoint.py.

@@ -246,9 +246,21 @@ def test_new_site_and_a_restart_on_the_same_boot_report_nothing(site):
     assert not run_site(site, START + 130)
 
 
-def test_reboot_within_one_interval_reports_nothing(site, reboot_machine):
-    run_site(site, time.time() - 5), reboot_machine()
-    assert not run_site(site, time.time())
+@pytest.mark.parametrize("age_s", [5, -3600])
+def test_rollback_is_reported_however_recent_its_copy_seems(site, tmp_path, reboot_machine, age_s):
+    run_site(site, time.time() - age_s)
+    shutil.copytree(site, tmp_path / "old")
+    run_site(site, time.time(), [2])
+    shutil.rmtree(site), (tmp_path / "old").rename(site), reboot_machine()
+    assert "readings_unverified" in run_site(site, time.time())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ST22: it equals a stop")
+def test_rollback_to_the_last_step_that_a_neighbor_saw_is_reported(site, tmp_path, reboot_machine):
+    lose_post(site, tmp_path, site), reboot_machine()
+    with open_monitor(site) as (monitor, _):
+        monitor.check_stores(None, last_seen_time=START + 130)
+        assert monitor.list_problems(has_listened=True)
 
 
 @pytest.mark.parametrize(("lag_s", "is_verified"), [(0, True), (3, True), (3600, False)])

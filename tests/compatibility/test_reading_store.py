@@ -115,6 +115,14 @@ def test_import_whose_undo_left_no_trace_returns_as_a_change_that_can_be_undone(
         assert get_cells(*store.read_blocks()) == expected
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ST13: the undo has left no trace")
+def test_older_backup_does_not_revive_what_format_2_has_finalized_as_undone(site):
+    copy_stage(site, "4")
+    restore_backup(site.with_name("1.zip"), site)
+    with open_store(site) as store:
+        assert (100, "b") not in get_cells(*store.read_blocks())
+
+
 def test_older_backup_does_not_redo_an_undone_import(site):
     for name in ("2.zip", "1.zip"):
         restore_backup(site.with_name(name), site)
@@ -144,7 +152,13 @@ def test_corrected_part_of_the_backup_is_reported_for_an_older_store(site):
     assert restore_and_compare(site.with_name("2.zip"), site)[0] == (905, 11)
 
 
-@pytest.mark.parametrize(("states", "expected"), [([True], None), ([True, False], 12)])
+SE2 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="SE2: its post is not recorded")
+
+
+@pytest.mark.parametrize(
+    ("states", "expected"),
+    [([True], None), ([True, False], 12), pytest.param([True], 12, marks=SE2)],
+)
 def test_pending_part_of_unknown_origin_is_undone_and_redone(site, states, expected):
     copy_stage(site, "5")
     with open_store(site) as store:

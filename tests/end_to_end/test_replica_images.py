@@ -110,6 +110,14 @@ def test_image_with_a_former_peer_key_confirms_nothing(tmp_path):
         assert site.wait_for_exit(first) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RP6: it equals a site's reboot")
+def test_isolated_image_confirms_nothing_after_a_reboot(tmp_path):
+    with run_site(tmp_path, 1) as site:
+        first = roll_back_to_a_site_without_replicas(site, tmp_path)
+        site.kill_replicas(site.neighbor, site.added)
+        assert get_first_post_status(site, first) != 200
+
+
 def test_isolated_image_keeps_its_posts_until_a_replica_stops_it(tmp_path):
     """After a reboot, nothing tells it from a site that never had replicas."""
     with run_site(tmp_path, 1) as site:

@@ -11,9 +11,10 @@ import pytest
 import uvloop
 
 from splitcast.region.certificates import generate_peer_identity
-from splitcast.replica import keys, link
+from splitcast.replica import control, keys, link
 from splitcast.replica.link import ReplicaLink
 from splitcast.replica.links import ReplicaLinks
+from splitcast.replication.configuration import ConfigurationChange
 from splitcast.replication.log import Log, VoteRecord, build_first_base
 from splitcast.replication.messages import Append, Entry, Group, LeaseGrant, Removal, Step
 from splitcast.schema.array_updates import add_change, freeze_array
@@ -94,7 +95,9 @@ def test_first_step_of_a_trainer_refers_to_the_followers_last_one(has_base):
     steps = [Step(x, (b"forecast",), (b"header", y.base)) for x, y in enumerate([weights, updated])]
     log = Log(VoteRecord(2), build_first_base(Group()), [Entry(1, step=steps[0])], 2, None)
     sender, receiver, received = ReplicaLink(), ReplicaLink(), []
-    sender._transport = Mock(is_closing=bool, get_write_buffer_size=int)
+    sender.connection_made(
+        Mock(is_closing=bool, get_write_buffer_size=int, get_extra_info={"socket": Mock()}.get)
+    )
     receiver._transport, receiver._receive_message = Mock(), received.append
     sender.get_step = log.get_step
     if has_base:
@@ -139,3 +142,19 @@ def test_forecast_of_a_lease_takes_neither_the_heartbeats_nor_the_entries_connec
     links._get_outbound = lambda name, member, purpose: purpose
     grants = [LeaseGrant(1, 1, 0.0, 0.8, 1.0, 1, 1, 5, each) for each in (None, (b"forecast",))]
     assert [links._find_route("r2", grant) for grant in grants] == ["control", "forecast"]
+
+
+@pytest.mark.parametrize(
+    ("edits", "expected"),
+    [
+        ({}, 4),
+        ({"grant/named_tokens/digest/partner": None}, 4),
+        ({"grant/read_tokens/new": b"1", "grant/read_tokens/old": None}, 4),
+        ({"grant/named_tokens/digest/partner": b"{}"}, link.WIRE_VERSION),
+        ({"grant/read_tokens/old": None, "file/routes.toml": b""}, link.WIRE_VERSION),
+    ],
+)
+def test_only_changes_of_tokens_have_the_version_that_release_0_7_0_accepts(edits, expected):
+    request = control.ChangeConfiguration(ConfigurationChange("id", (0, 0), edits))
+    assert control._select_version(request) == expected
+    assert control._select_version(control.GetStatus()) == 4

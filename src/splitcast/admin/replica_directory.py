@@ -54,7 +54,7 @@ from splitcast.settings.site_configuration import (
     write_listen_settings,
 )
 from splitcast.storage.common.lock import lock_site_directory
-from splitcast.storage.readings.loss_report import LOSS_FILE, Loss
+from splitcast.storage.readings.loss_report import LOSS_FILE, create_rollback_loss, save_loss
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.storage.replica_log.store import ReplicaLogStore
 from splitcast.storage.steps.checkpoints import CheckpointStore
@@ -165,9 +165,7 @@ def recover_replica(directory: Path, settings: ReplicaSettings, accept_loss: boo
                 "continue from another replica or, if none is left, pass --accept-loss"
             )
         if not is_complete:
-            latest = readings.get_latest_timestamp()
-            loss = Loss(latest or 0, int(time.time()), latest and latest + interval_s)
-            replace_file(state_directory / LOSS_FILE, json.encode(loss))
+            save_loss(state_directory / LOSS_FILE, create_rollback_loss(readings))
         first_index = (log.mark if log.mark and is_current else log.base).index + 1
         job = ApplyEntries(first_index, log.list_entries(first_index, log.last_index), True)
         access = StoreAccess(checkpoints, readings, skips_earlier_operations=accept_loss)

@@ -26,7 +26,7 @@ from splitcast.cli.options import (
 from splitcast.cli.restore_report import DifferenceReport
 from splitcast.cli.signals import interrupt_on_termination
 from splitcast.ingest.samples.timestamps import format_timestamp
-from splitcast.replica.commands import RecordLoss, create_command_id
+from splitcast.replica.commands import REPORT_COMMANDS, create_command_id
 from splitcast.replica.control import send_when_started
 from splitcast.settings.replica_settings import read_replica_settings
 from splitcast.settings.site_configuration import SETTINGS_FILE, STATE_DIRECTORY, SUBSCRIPTION_FILE
@@ -40,7 +40,6 @@ from splitcast.storage.backup.backup_file import (
 from splitcast.storage.backup.salvage import LossError, Losses
 from splitcast.storage.backup.store_restore import ReadingsResult, StoreRestore
 from splitcast.storage.readings.loss_report import (
-    LOSS_FILE,
     Loss,
     merge_losses,
     read_loss,
@@ -191,13 +190,13 @@ def _restore_readings_only(
 
 
 def _save_loss(directory: Path, name: str, loss: Loss) -> None:
-    """The replicas of a site share LOSS_FILE through their log, and have no other report."""
+    """The replicas of a site share their reports through their log."""
     path = directory / STATE_DIRECTORY / name
     if (replica := read_replica_settings(directory)) is None:
         save_loss(path, loss)
-    elif name == LOSS_FILE:
+    else:
         content = msgspec.json.encode(merge_losses(read_loss(path), loss))
-        send_when_started(directory, replica, RecordLoss(create_command_id(), content))
+        send_when_started(directory, replica, REPORT_COMMANDS[name](create_command_id(), content))
 
 
 def _print_readings(readings: ReadingsResult, directory: Path, dry_run: bool) -> None:

@@ -6,11 +6,10 @@ import click
 
 from splitcast.admin.document_editing import update_replica_stores
 from splitcast.cli.options import EXISTING_DIRECTORY
-from splitcast.replica.commands import RecordLoss, create_command_id
+from splitcast.replica.commands import REPORT_COMMANDS, create_command_id
 from splitcast.replica.control import send_when_started
 from splitcast.settings.replica_settings import read_replica_settings
 from splitcast.settings.site_configuration import load_site_configuration
-from splitcast.storage.readings.loss_report import GAP_FILE, LOSS_FILE
 from splitcast.system.files import sync_directory
 from splitcast.worker.monitors.loss_monitor import read_loss_problems
 
@@ -28,9 +27,10 @@ def dismiss_loss(site_directory: Path) -> None:
     if not (problems := read_loss_problems(state_directory)):
         click.echo("The site reports no lost readings.")
         return
-    if replica := read_replica_settings(site_directory):
-        send_when_started(site_directory, replica, RecordLoss(create_command_id(), b""))
-    for name in (LOSS_FILE, GAP_FILE):
+    replica = read_replica_settings(site_directory)
+    for name, command_type in REPORT_COMMANDS.items():
+        if replica:
+            send_when_started(site_directory, replica, command_type(create_command_id(), b""))
         (state_directory / name).unlink(missing_ok=True)
     sync_directory(state_directory)
     for problem in problems:

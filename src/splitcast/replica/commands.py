@@ -1,6 +1,7 @@
 """What a log entry's `command` can be, and how a step is stored in an entry."""
 
 import secrets
+from typing import ClassVar
 
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
@@ -9,6 +10,7 @@ from splitcast.engine.checkpoint import AuditRecord, Checkpoint, PackedArray
 from splitcast.errors import InputError
 from splitcast.replication.messages import Step
 from splitcast.storage.common.deltas import PartsCoder
+from splitcast.storage.readings.loss_report import GAP_FILE, LOSS_FILE
 from splitcast.storage.readings.operations import Operation, OperationResult, encode_operation
 
 
@@ -37,6 +39,13 @@ class RecordLoss(_Command, frozen=True, tag="RecordLoss"):
 
     command_id: str
     content: bytes  # empty without a loss
+    file_name: ClassVar[str] = LOSS_FILE
+
+
+class RecordGap(RecordLoss, frozen=True, tag="RecordGap"):
+    """Likewise for a stop that cannot be told from a rollback."""
+
+    file_name: ClassVar[str] = GAP_FILE
 
 
 class ConfirmMerge(_Command, frozen=True, tag="ConfirmMerge"):
@@ -55,7 +64,10 @@ class ChangeFile(_Command, frozen=True, tag="ChangeFile"):
     content: bytes
 
 
-Command = RecordAudit | ChangeReadings | Barrier | RecordLoss | ConfirmMerge | ChangeFile
+Command = (
+    RecordAudit | ChangeReadings | Barrier | RecordLoss | RecordGap | ConfirmMerge | ChangeFile
+)
+REPORT_COMMANDS = {each.file_name: each for each in (RecordLoss, RecordGap)}
 COMMAND_DECODER: msgpack.Decoder[Command] = msgpack.Decoder(Command)
 _RESULT_DECODER: msgpack.Decoder[OperationResult | str] = msgpack.Decoder(OperationResult | str)
 

@@ -12,10 +12,18 @@ from msgspec import Struct, msgpack
 
 from splitcast.errors import StorageError
 from splitcast.region.documents import CACHE_DIRECTORY
-from splitcast.replica.commands import Barrier, ChangeReadings, RecordLoss
+from splitcast.replica.commands import Barrier, ChangeReadings, RecordGap, RecordLoss
+from splitcast.replica.documents import is_token_key
 from splitcast.replica.keys import Chain, create_tls_context, read_own_chain, read_registry
-from splitcast.replica.link import CONNECT_TIMEOUT_S, LINK_ERRORS, Greeting, open_link
-from splitcast.replication.configuration import Configuration, ConfigurationChange
+from splitcast.replica.link import (
+    CONNECT_TIMEOUT_S,
+    LINK_ERRORS,
+    MIN_REQUEST_VERSION,
+    WIRE_VERSION,
+    Greeting,
+    open_link,
+)
+from splitcast.replication.configuration import GRANT_PREFIX, Configuration, ConfigurationChange
 from splitcast.replication.messages import Group, MemberChange
 from splitcast.schema.replication_status import ReplicationStatus
 from splitcast.settings.replica_settings import ReplicaSettings, read_replica_settings
@@ -47,6 +55,7 @@ class ChangeConfiguration(Struct, frozen=True, array_like=True, tag="ChangeConfi
 Request = (
     ChangeReadings
     | RecordLoss
+    | RecordGap
     | Barrier
     | MemberChange
     | ChangeConfiguration
@@ -82,7 +91,7 @@ def send_request(directory: Path, replica: ReplicaSettings, request: Request) ->
 
     async def exchange_messages() -> Reply:
         try:
-            greeting = Greeting("request", replica, replica.name)
+            greeting = Greeting("request", replica, replica.name, _select_version(request))
             link = await open_link(context, hosts, replica.port, greeting, find_refusal)
         except LINK_ERRORS as error:
             raise ReplicaUnreachableError(f"{subject} does not answer: {error!r}") from error
@@ -90,7 +99,10 @@ def send_request(directory: Path, replica: ReplicaSettings, request: Request) ->
             link.write_frame(msgpack.encode(request))
             return await asyncio.wait_for(link.read_record(Reply), REQUEST_TIMEOUT_S + 5)
         except LINK_ERRORS as error:
-            raise StorageError(f"{subject} did not confirm the request: {error!r}") from error
+            message = f"{subject} did not confirm the request: {error!r}"
+            if isinstance(error, ConnectionResetError):
+                message += " (if it still runs an earlier release, finish the upgrade first)"
+            raise StorageError(message) from error
         finally:
             link.abort()
 
@@ -98,6 +110,17 @@ def send_request(directory: Path, replica: ReplicaSettings, request: Request) ->
     if reply.error:
         raise StorageError(reply.error)
     return reply
+
+
+def _select_version(request: Request) -> int:
+    """A replica that runs an earlier release must still report its status and revoke tokens."""
+    is_unchanged = isinstance(request, GetStatus | GetSiteStatus | ChangeConfiguration)
+    if isinstance(request, ChangeConfiguration) and request.change:
+        is_unchanged = all(
+            is_token_key(key) or (value is None and key.startswith(GRANT_PREFIX))
+            for key, value in request.change.edits.items()
+        )
+    return MIN_REQUEST_VERSION if is_unchanged else WIRE_VERSION
 
 
 def send_when_started(directory: Path, replica: ReplicaSettings, request: Request) -> Reply:

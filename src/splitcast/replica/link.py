@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Callable, Iterable
 from functools import cache
 from itertools import chain
-from typing import Literal, NamedTuple, TypeVar, cast
+from typing import Literal, TypeVar, cast
 
 from msgspec import MsgspecError, Struct, msgpack
 from msgspec.structs import replace
@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from splitcast.errors import InputError
 from splitcast.http.send_window import count_unacknowledged_bytes
 from splitcast.replica.keys import Chain, decode_chain
+from splitcast.replica.paced_writer import Delivery, PacedWriter
 from splitcast.replication.configuration import Position
 from splitcast.replication.messages import Append, Entry, LeaseGrant, Message, Step
 from splitcast.settings.replica_settings import ReplicaSettings
@@ -25,6 +26,7 @@ from splitcast.storage.common.deltas import PartsCoder
 from splitcast.transport.resolver import Resolver
 
 WIRE_VERSION = 5
+MIN_REQUEST_VERSION = 4  # from which the requests for the status and for tokens are unchanged
 CONNECT_TIMEOUT_S = 2.0
 DELIVERY_TIMEOUT_S = 3.0  # a new connection recovers from an outage sooner than TCP's backoff
 KEEPALIVE_PERIOD_S = 1  # only the dialing end reconnects, and it may have nothing to write
@@ -45,12 +47,6 @@ _get_resolver = cache(Resolver)
 
 class MissingStepError(ConnectionError):
     """It ends the connection, and the next one carries the whole step."""
-
-
-class Delivery(NamedTuple):
-    byte_count: int  # that the other end's kernel has acknowledged
-    min_round_trip_s: float
-    queueing_delay_s: float  # by which the smoothed round trip exceeds that
 
 
 class Greeting(Struct, frozen=True):
@@ -76,7 +72,6 @@ class ReplicaLink(asyncio.Protocol):
         self._receive_message: Callable[[Message], None] | None = None
         self._state_changed = asyncio.Event()
         self._error: Exception | None = None
-        self._is_writable = True
         self._parts = PartsCoder()  # of the checkpoints on this connection
         self._step_forecasts, self._leased_forecasts = ChangedPartsCoder(), ChangedPartsCoder()
 
@@ -89,6 +84,12 @@ class ReplicaLink(asyncio.Protocol):
         for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
             self._socket.setsockopt(socket.IPPROTO_TCP, option, KEEPALIVE_PERIOD_S)
         self.set_delivery_timeout(DELIVERY_TIMEOUT_S)
+        self._writer = PacedWriter(
+            self._transport,
+            self.read_delivery,
+            self._count_unacknowledged_bytes,
+            self._state_changed.set,
+        )
         self._on_connected(self)
 
     def set_delivery_timeout(self, timeout_s: float) -> None:
@@ -100,10 +101,10 @@ class ReplicaLink(asyncio.Protocol):
         self._state_changed.set()
 
     def pause_writing(self) -> None:
-        self._is_writable = False
+        self._writer.is_paused = True
 
     def resume_writing(self) -> None:
-        self._is_writable = True
+        self._writer.is_paused = False
         self._state_changed.set()
 
     def data_received(self, data: bytes) -> None:
@@ -112,8 +113,7 @@ class ReplicaLink(asyncio.Protocol):
         while len(buffer) >= (end := LENGTH_SIZE + int.from_bytes(buffer[:LENGTH_SIZE])):
             with memoryview(buffer)[LENGTH_SIZE:end] as frame:
                 if not frame and self._receive_message:  # from `write_probe`
-                    if not self._transport.is_closing():
-                        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
+                    self._send_tcp_acknowledgment()
                 elif self._receive_message:
                     try:
                         message = self._decode_message(frame)
@@ -125,6 +125,8 @@ class ReplicaLink(asyncio.Protocol):
                     self._frames.append(bytes(frame))
                     self._state_changed.set()
             del buffer[:end]
+        if buffer:  # the rest of that frame may await the sender's window
+            self._send_tcp_acknowledgment()
         if sum(map(len, self._frames)) > MAX_BUFFERED_BYTES:
             self._transport.pause_reading()
 
@@ -156,7 +158,7 @@ class ReplicaLink(asyncio.Protocol):
         data = b"".join(
             part for each in payloads for part in (len(each).to_bytes(LENGTH_SIZE), each)
         )
-        self._transport.write(data)
+        self._writer.write_data(data)
         return len(data)
 
     def write_probe(self) -> int:
@@ -164,7 +166,7 @@ class ReplicaLink(asyncio.Protocol):
         if self._transport.is_closing():
             return 0
         acknowledged_bytes = self.read_delivery().byte_count
-        queued_bytes = count_unacknowledged_bytes(self._socket.fileno())
+        queued_bytes = self._count_unacknowledged_bytes() + self._writer.queued_byte_count
         self.write_frame(b"")
         return acknowledged_bytes + queued_bytes
 
@@ -176,20 +178,31 @@ class ReplicaLink(asyncio.Protocol):
         return Delivery(byte_count, min_us / 1e6, (round_trip_us - min_us) / 1e6)
 
     async def wait_until_writable(self) -> None:
-        await self._wait_until(lambda: self._is_writable)
+        writer = self._writer
+        await self._wait_until(lambda: not (writer.is_paused or writer.queued_byte_count))
 
     def write_messages(self, messages: Iterable[Message]) -> int:
         """Return the bytes written. The protocol repeats a message that a full buffer drops."""
-        transport = self._transport
-        if transport.is_closing() or transport.get_write_buffer_size() > MAX_BUFFERED_BYTES:
+        if self._transport.is_closing():
+            return 0
+        byte_count = self._transport.get_write_buffer_size() + self._writer.queued_byte_count
+        if byte_count > MAX_BUFFERED_BYTES:
             return 0
         return self.write_frame(*map(self._encode_message, messages))
 
     def close(self) -> None:
+        self._writer.flush_queue()
         self._transport.close()
 
     def abort(self) -> None:
         self._transport.abort()
+
+    def _count_unacknowledged_bytes(self) -> int:
+        return count_unacknowledged_bytes(self._socket.fileno())
+
+    def _send_tcp_acknowledgment(self) -> None:
+        if not self._transport.is_closing():
+            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
 
     async def _wait_until(self, predicate: Callable[[], object]) -> None:
         while not predicate():

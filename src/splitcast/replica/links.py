@@ -22,6 +22,7 @@ from splitcast.replica import keys
 from splitcast.replica.link import (
     CONNECT_TIMEOUT_S,
     LINK_ERRORS,
+    MIN_REQUEST_VERSION,
     WIRE_VERSION,
     Greeting,
     Purpose,
@@ -238,7 +239,8 @@ class ReplicaLinks:
     async def _accept_link(self, link: ReplicaLink) -> None:
         with suppress(*LINK_ERRORS), closing(link):
             greeting = await link.read_record(Greeting)
-            if greeting.version != WIRE_VERSION:
+            min_version = MIN_REQUEST_VERSION if greeting.purpose == "request" else WIRE_VERSION
+            if not min_version <= greeting.version <= WIRE_VERSION:
                 self.version_error = (
                     f"replica {greeting.sender.name} has used wire version {greeting.version}, and "
                     f"this one has {WIRE_VERSION}: upgrade all of them"

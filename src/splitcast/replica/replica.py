@@ -295,6 +295,9 @@ class Replica(ForecastSource):
     def is_takeover(self) -> bool:
         return self._service.node.is_takeover
 
+    def may_lack_steps(self) -> bool:
+        return self._service.node.log.may_lack_steps()
+
     def get_inherited_detectors(self) -> tuple[str, ...] | None:
         """Return those of its predecessor's recent forecast, if this new trainer serves one."""
         if not (self._service.node.is_takeover and (lease := self._service.lease)):

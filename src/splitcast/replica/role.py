@@ -11,14 +11,14 @@ from msgspec import msgpack
 
 from splitcast.engine.checkpoint import PendingStep, Provenance, SavedState
 from splitcast.engine.model_settings import parse_model_settings
-from splitcast.errors import InputError, ReplicaUnavailableError
+from splitcast.errors import InputError, ReplicaUnavailableError, StorageError
 from splitcast.ipc.channel import Channel
 from splitcast.ipc.publication import Publication, PublicationEncoder, encode_publication
 from splitcast.ipc.shared_record import SharedRecord
 from splitcast.replica.commands import (
+    REPORT_COMMANDS,
     CheckpointEncoder,
     RecordAudit,
-    RecordLoss,
     create_command_id,
     decode_checkpoint,
 )
@@ -28,10 +28,16 @@ from splitcast.replication.messages import Step
 from splitcast.schema.forecast import Forecast
 from splitcast.settings.site_configuration import SiteConfiguration
 from splitcast.storage.common.changed_parts import ChangedPartsCoder
-from splitcast.storage.readings.loss_report import LOSS_FILE
+from splitcast.storage.readings.loss_report import (
+    GAP_FILE,
+    Loss,
+    is_gap_verified,
+    save_loss,
+)
 from splitcast.storage.steps.checkpoints import CheckpointStore
 from splitcast.system.clocks import read_monotonic
 from splitcast.transport.identity import TlsIdentity
+from splitcast.worker.history_reader import get_loadable_end
 from splitcast.worker.runtime import SiteRuntime, TrainingEndedError
 from splitcast.worker.worker_backend import request_maintenance
 
@@ -61,7 +67,8 @@ class ReplicaRole(RoleListener):
         self._checkpoints = checkpoints
         self._refresh_publication = refresh_publication
         self._recorded_key: tuple[float, int | None] | None = None  # origin and latest reading
-        self._shared_loss: tuple[int, bytes] | None = None  # with the epoch of its commit
+        self._shared_reports: dict[str, tuple[int, bytes] | None] = {}  # with each commit's epoch
+        self._gap_start: int | None = None  # until the first step after an unverified election
         self._loss_lock = threading.Lock()
         self._isolation = 0, False  # as last reported, with the epoch
         self._loading_fault: LoadingFault | None = None  # as last reported
@@ -75,14 +82,15 @@ class ReplicaRole(RoleListener):
         self._saved_forecast_coder = ChangedPartsCoder()
 
     def share_loss(self) -> None:
-        """Commit the trainer's record of lost readings, or its deletion, once per epoch."""
-        path = self._checkpoints.directory.parent / LOSS_FILE
+        """Commit the trainer's reports of lost readings, or their deletion, once per epoch."""
         with self._loss_lock, suppress(ReplicaUnavailableError):  # the next call repeats it
-            loss = (self.epoch, path.read_bytes()) if path.exists() else None
-            if loss != self._shared_loss:
-                command = RecordLoss(create_command_id(), loss[1] if loss else b"")
-                self._channel.call_method(Replica.commit_command, command)
-                self._shared_loss = loss
+            for name, command_type in REPORT_COMMANDS.items():
+                path = self._checkpoints.directory.parent / name
+                report = (self.epoch, path.read_bytes()) if path.exists() else None
+                if report != self._shared_reports.get(name):
+                    command = command_type(create_command_id(), report[1] if report else b"")
+                    self._channel.call_method(Replica.commit_command, command)
+                    self._shared_reports[name] = report
 
     @property
     def is_trainer(self) -> bool:
@@ -135,12 +143,21 @@ class ReplicaRole(RoleListener):
     def load(self) -> SavedState:
         step = self._channel.call_method(Replica.find_last_step)
         self._checkpoint_encoder = CheckpointEncoder(step)
-        if step:
-            return SavedState(Provenance.SAVED, decode_checkpoint(step))
-        return self._checkpoints.load()
+        self._gap_start = None
+        if (self._checkpoints.directory.parent / GAP_FILE).exists():  # this engine may withdraw it
+            self._shared_reports[GAP_FILE] = 0, b""
+        if step is None:
+            return self._checkpoints.load()
+        checkpoint = decode_checkpoint(step)
+        if self._channel.call_method(Replica.may_lack_steps):
+            self._gap_start = int(checkpoint.wall_time)
+        return SavedState(Provenance.SAVED, checkpoint)
 
     def save(self, steps: Sequence[PendingStep]) -> None:
         """Return once a majority has `steps`, with a lease that still allows sending them."""
+        if self._gap_start is not None:
+            self._report_gap(self._gap_start)
+            self._gap_start = None
         checkpoint = steps[-1].checkpoint
         fallback = self._runtime.engine.get_pending_fallback()
         forecast = self._encoder.encode_saved_publication(fallback, checkpoint)
@@ -164,6 +181,17 @@ class ReplicaRole(RoleListener):
                 epoch, expiry = TRAINER_LEASE.unpack(data)
                 return (epoch, expiry) if read_monotonic() < expiry else (0, 0.0)
         return 0, 0.0
+
+    def _report_gap(self, start: int) -> None:
+        """Report the time since `start`, unless a neighbor has shown that no step is missing."""
+        recovery, store = self._runtime.engine.recovery, self._runtime.loader.store
+        if recovery.lost_span or is_gap_verified(start, recovery.last_seen_time, store.interval_s):
+            return
+        with suppress(OSError, StorageError):  # a site on full disks must still serve
+            latest = store.get_latest_timestamp(get_loadable_end())
+            gap = Loss(start, max(int(time.time()), start), latest and latest + store.interval_s)
+            save_loss(self._checkpoints.directory.parent / GAP_FILE, gap)
+            self.share_loss()
 
     def _report_loading(self) -> None:
         """A trainer that has loaded stays so, since no replica has served a later history."""

@@ -37,7 +37,7 @@ from splitcast.replication.messages import Entry, Step
 from splitcast.settings.site_configuration import STATE_DIRECTORY, read_settings
 from splitcast.storage.common.checksums import add_checksum, verify_checksum
 from splitcast.storage.common.environment import DATA_FILE
-from splitcast.storage.readings.loss_report import LOSS_FILE
+from splitcast.storage.readings.loss_report import REPORT_FILES
 from splitcast.storage.readings.migration import needs_earlier_release
 from splitcast.storage.readings.operations import decode_operation
 from splitcast.storage.readings.posts import count_shared_posts
@@ -50,7 +50,7 @@ TRANSFER_DIRECTORY = "transfers"
 PRESERVED_DIRECTORY = "diverged"
 HEADER_FILE = "header"
 READINGS_FILE = f"readings/{DATA_FILE}"
-STATE_FILES = (SCREENING_FILE, LOSS_FILE)  # what a replica cannot derive from the stores
+STATE_FILES = (SCREENING_FILE, *REPORT_FILES)  # what a replica cannot derive from the stores
 STORE_ERRORS = (StorageError, StoreRemovedError, OSError, MemoryError)  # of one replica alone
 
 logger = logging.getLogger(__name__)
@@ -146,7 +146,7 @@ class StoreAccess:
                     results.setdefault(command_id, result)
                     self._on_changed()
                 case RecordLoss(command_id, content):
-                    self._write_state_file(LOSS_FILE, content)
+                    self._write_state_file(command.file_name, content)
                     results[command_id] = b""
                 case Barrier(command_id):
                     results[command_id] = b""

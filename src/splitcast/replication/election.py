@@ -25,7 +25,12 @@ def get_era(epoch: int) -> int:
 
 def draw_next_era(epoch: int, generator: random.Random) -> int:
     """Return the first epoch of a later era."""
-    return (get_era(epoch) + generator.randint(1, MAX_ERA_INCREMENT)) << COUNT_BITS
+    return (get_era(epoch) + 1 + generator.randint(1, MAX_ERA_INCREMENT)) << COUNT_BITS
+
+
+def follows_drawn_era(epoch: int, earlier_epoch: int) -> bool:
+    """An overflow of the count raises the era by 1, and `draw_next_era` by more."""
+    return get_era(epoch) > get_era(earlier_epoch) + 1
 
 
 def compute_recovery_epoch(known_epoch: int, wall_time: float) -> int:

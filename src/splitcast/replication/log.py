@@ -6,6 +6,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from splitcast.replication.configuration import Configuration, Position, apply_change
+from splitcast.replication.election import follows_drawn_era
 from splitcast.replication.messages import Entry, Group, Standing, Step
 
 MAX_EPOCH_COUNT = 128
@@ -209,6 +210,11 @@ class Log:
         """Return whether a new trainer or worker has yet to commit a step, which it can publish."""
         is_new_epoch = self._committed_step_epoch < self.vote.epoch
         return is_new_epoch or self._committed_step_index <= self.engine_start_index
+
+    def may_lack_steps(self) -> bool:
+        """Return whether all voters may have been rolled back since the last step."""
+        position = self.find_step_position(self.last_index + 1)
+        return position is not None and follows_drawn_era(self.vote.epoch, position[0])
 
     def build_base(self, index: int) -> Base:
         position = self.get_position(index)

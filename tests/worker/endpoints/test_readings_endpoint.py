@@ -234,6 +234,14 @@ def test_sparse_post_has_small_operations():
     assert sum(np.nansum(operation.block.values["flow"]) for operation in operations) == 1500
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ST30: it equals a new post")
+def test_delayed_post_without_a_key_keeps_a_correction_at_another_replica(feed):
+    feed.post_rows([(0, 2)], arrival_time=2)
+    feed.backend.reading_service = ReadingService(feed.store, feed.store.apply_operation, None)
+    feed.post_rows([(0, 1)], arrival_time=1)
+    assert feed.read_flows() == {0: 2}
+
+
 def test_correction_that_a_delayed_post_at_another_replica_replaced_can_be_brought_back(feed):
     feed.post_rows([(0, 2)], arrival_time=2)
     feed.backend.reading_service = ReadingService(feed.store, feed.store.apply_operation, None)

@@ -50,6 +50,11 @@ def create_rollback_loss(store: ReadingStore) -> Loss:
     return Loss(latest or 0, int(time.time()), latest and latest + store.interval_s)
 
 
+def is_gap_verified(start: int, last_seen_time: int, interval_s: int) -> bool:
+    """`last_seen_time` is that of the newest step of an earlier run that a neighbor has."""
+    return abs(last_seen_time - start) <= interval_s
+
+
 def report_rollback(store: ReadingStore) -> None:
     """Report that `store` is behind its marker, if it is, before a command's write hides that."""
     state_directory = store.environment.directory.parent

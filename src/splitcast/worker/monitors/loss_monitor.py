@@ -26,6 +26,7 @@ from splitcast.storage.readings.loss_report import (
     GAP_FILE,
     LOSS_FILE,
     Loss,
+    is_gap_verified,
     merge_losses,
     read_loss,
     save_loss,
@@ -99,8 +100,8 @@ class LossMonitor:
         return [*problems, self._marker_problem] if self._marker_problem else problems
 
     def _is_gap_verified(self, last_seen_time: int) -> bool:
-        gap = self.gap
-        return gap is not None and abs(last_seen_time - gap.start) <= self._readings.interval_s
+        gap, interval_s = self.gap, self._readings.interval_s
+        return gap is not None and is_gap_verified(gap.start, last_seen_time, interval_s)
 
     def _check_start(self, latest_reading: int | None) -> None:
         """Save any finding before the marker, a step or a post overwrites its evidence."""
@@ -116,8 +117,10 @@ class LossMonitor:
                 self._complete_until = self._first_missing + MAX_FEED_DELAY_S  # readings were kept
             stop_time = max(saved_time, int(self._mark.restore_time))
             is_verified = state.provenance is Provenance.NEW or marker.has_memory_copy()
-            if not is_verified and now - stop_time >= self._readings.interval_s:
-                self._unsaved[GAP_FILE] = Loss(stop_time, now, self._first_missing)
+            recent_time = max(saved_time, now - self._readings.interval_s)
+            is_just_restored = self._mark.restore_time >= recent_time
+            if not (is_verified or is_just_restored):
+                self._unsaved[GAP_FILE] = Loss(stop_time, max(now, stop_time), self._first_missing)
         with suppress(OSError):
             self.synchronize_files()
             self._write_marker()
