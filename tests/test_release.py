@@ -1,10 +1,15 @@
+import fcntl
 import shutil
+import signal
 import subprocess
 import sys
+from contextlib import suppress
+from subprocess import PIPE
 
-import pytest
+import psutil
 
 from splitcast.release import PACKAGE_DIRECTORY
+from tests.support.cluster import wait_until
 
 SCRIPT = """
 import shutil
@@ -27,23 +32,35 @@ def test_pinned_release_supplies_subpackages_and_all_shipped_weights(tmp_path):
     assert output.split() == [b"True", b"True"]
 
 
-# Opening a FIFO keeps the child before its `exec` for 3 s, as a SIGSTOP at that moment would.
-BLOCKED_CHILD_PROGRAM = """
-import os, subprocess, sys, time
+SPAWNING_PROGRAM = """
+import os, signal, sys
 from splitcast import release
-os.mkfifo(path := sys.argv[1])
-posix_spawn, action = os.posix_spawn, (os.POSIX_SPAWN_OPEN, 9, path, os.O_RDONLY, 0)
-os.posix_spawn = lambda *x, file_actions, **_: posix_spawn(*x, file_actions=[action, *file_actions])
+if (older_pid := os.fork()) == 0:
+    signal.raise_signal(signal.SIGSTOP)
+    os._exit(0)
+os.waitid(os.P_PID, older_pid, os.WSTOPPED | os.WNOWAIT)
 release.pin_release()
-start_time = time.monotonic()
-opener = subprocess.Popen(["sh", "-c", f"sleep 3; exec 3<>{path}; exec sleep 60"])
-os.kill(release.spawn_module("this", [], []), 9)
-print(time.monotonic() - start_time < 3)
-opener.kill()
+sys.executable = sys.argv[1]
+print(os.waitpid(release.spawn_module("this", [], []), 0)[1], os.waitpid(older_pid, os.WNOHANG)[0])
+os.kill(older_pid, signal.SIGKILL)
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WK14: posix_spawn waits for exec")
 def test_child_that_is_stopped_before_its_exec_does_not_block_its_parent(tmp_path):
-    command = sys.executable, "-c", BLOCKED_CHILD_PROGRAM, tmp_path / "fifo"
-    assert subprocess.check_output(command, text=True) == "True\n"
+    """A lease on its program keeps the child before its `exec`. An older child stays stopped."""
+    (path := tmp_path / "program").write_text("#!/bin/sh\n")
+    path.chmod(0o700)
+    with path.open() as file:
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # which is ignored, unlike SIGIO
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        parent = psutil.Popen([sys.executable, "-c", SPAWNING_PROGRAM, path], stdout=PIPE)
+        wait_until(lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
+        children = parent.children()
+        for child in children:
+            child.suspend()
+    try:
+        assert parent.communicate(timeout=10)[0] == b"0 0\n"
+    finally:
+        for process in (*children, parent):
+            with suppress(psutil.NoSuchProcess):
+                process.kill()

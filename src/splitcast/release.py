@@ -58,19 +58,15 @@ def spawn_module(
 ) -> int:
     """Like `python -m name` with the pinned release. Return the pid of the new process."""
     from splitcast.system.memory_file import create_memory_file
+    from splitcast.system.spawn import spawn_program
 
     content = marshal.dumps((__file__, _pinned_files))
     descriptor = create_memory_file("splitcast-release", len(content))
     try:
         with mmap.mmap(descriptor, 0) as memory:
             memory.write(content)
-        return os.posix_spawn(
-            sys.executable,
-            [sys.executable, "-P", "-c", _BOOTSTRAP, name, *arguments],
-            os.environ,
-            file_actions=[(os.POSIX_SPAWN_DUP2, descriptor, 0)],
-            setsigmask=blocked_signals,
-        )
+        command = [sys.executable, "-P", "-c", _BOOTSTRAP, name, *arguments]
+        return spawn_program(command, descriptor, blocked_signals)
     finally:
         os.close(descriptor)
 
