@@ -2,13 +2,11 @@
 
 import os
 import random
-import resource
 import signal
 import threading
 import time
 from contextlib import ExitStack, closing, contextmanager
 from datetime import UTC, datetime
-from types import SimpleNamespace
 from unittest.mock import Mock, patch
 
 import numpy as np
@@ -19,7 +17,7 @@ from splitcast.history.site_history import SiteHistory
 from splitcast.settings.annotations import Annotation
 from splitcast.storage.readings.changes import ChangePlanner, run_operations
 from splitcast.storage.readings.store import ReadingStore
-from splitcast.worker import history_block_state, history_builder, history_queue
+from splitcast.worker import history_block_state, history_builder, history_follower, history_queue
 from splitcast.worker.history_loader import HistoryLoader
 from splitcast.worker.screening_file import ScreeningFile
 from tests.support.cluster import wait_until
@@ -238,30 +236,64 @@ def test_start_loads_every_file_after_a_long_import_for_one_detector(store, monk
     site.check_history()
 
 
-UNNOTICED_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="WK15: another process has read the damaged pages"
-)
-
-
-@pytest.mark.parametrize(
-    "event", ["save", "write", "major_fault", pytest.param("none", marks=UNNOTICED_MARK)]
-)
-def test_damage_to_a_mapped_file_gets_no_checksum(store, monkeypatch, event):
-    usage = SimpleNamespace(ru_majflt=0)
-    monkeypatch.setattr(resource, "getrusage", lambda _: usage)
-    for name in ("MIN_VERIFICATION_PAUSE_S", "VERIFICATION_PAUSE_FACTOR"):
-        monkeypatch.setattr(history_queue, name, 0)
-    site = Site(store)
+def damage_files(site, changes_mtime=False):
     for path in site.list_files():
         if path.suffix == ".data":
             status = path.stat()
             with path.open("r+b") as file:
                 file.write(bytes(status.st_size // 2))
-            os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns + (event == "write") * 10**9))
-    usage.ru_majflt += event == "major_fault"
-    for block in site.loader.history.blocks if event == "save" else ():
-        block.save_readings()
-    site.follow_store()
+            os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns + changes_mtime * 10**9))
+
+
+@pytest.fixture
+def mapped_site(store, monkeypatch):
+    """Its files are mapped, like those of a large site."""
+    monkeypatch.setattr(history_follower, "MAX_COPIED_BLOCK_COUNT", 0)
+    for name in ("MIN_VERIFICATION_PAUSE_S", "VERIFICATION_PAUSE_FACTOR"):
+        monkeypatch.setattr(history_queue, name, 0)
+    monkeypatch.setattr(history_queue, "VERIFICATION_TURN_S", 60)
+    return Site(store)
+
+
+@pytest.mark.parametrize("event", ["save", "write", "none"])
+def test_damage_to_a_mapped_file_gets_no_checksum(mapped_site, event):
+    damage_files(mapped_site, event == "write")
+    for block in mapped_site.loader.history.blocks if event == "save" else ():
+        mapped_site.loader.queue._save_block(block)
+    mapped_site.follow_store()
+    mapped_site.check_history()
+
+
+def test_damaged_block_is_flagged_until_it_is_built_again(mapped_site):
+    history, origin = mapped_site.loader.history, get_time(mapped_site.row_count)
+    damage_files(mapped_site)
+    version = history.version
+    list(mapped_site.loader.queue._verify_mapped_files())
+    assert history.version > version
+    assert history.get_detector_flags(origin)["warming_up"] == [*DETECTOR_IDS]
+    mapped_site.follow_store()
+    assert "warming_up" not in history.get_detector_flags(origin)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WK15: a read verifies no checksum")
+def test_damage_to_a_mapped_file_is_not_read_before_its_verification(mapped_site):
+    damage_files(mapped_site)
+    mapped_site.check_history()
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_damage_to_the_files_of_a_small_site_changes_no_reading(store, monkeypatch, is_restarted):
+    site = Site(store)
+    if is_restarted:
+        site.loader = site.start_loader()
+    damage_files(site)
+    site.check_history()
+    monkeypatch.setattr(history_queue, "build_blocks", Mock(side_effect=AssertionError))
+    for block in site.loader.history.blocks:
+        site.loader.queue._save_block(block)
+    history = SiteHistory(site.parameters, DETECTOR_IDS, LINKS, None, PARTITION)
+    site.loader = HistoryLoader(store, history)
+    site.loader.load_first_blocks()
     site.check_history()
 
 

@@ -66,6 +66,7 @@ class History:
         self.deferred: DeferredReadings | None = None  # None if all readings are screened
         self.deferral_count = 0  # of the writes that were deferred, and so kept the version
         self.is_loaded = True  # false while its stored readings are still being loaded
+        self.is_damaged = False  # see `mark_damaged`
         self.latest_timestamp: int | None = None
         self.annotations: Sequence[Annotation] = ()
         self.needs_reload = False  # `exclusions` has changed since readings were added
@@ -272,12 +273,17 @@ class History:
             self._set_recent_periods(other._readings)
             other._readings.update_means()
             self._readings, self._has_input = other._readings, other._has_input
-            self.deferred = None
+            self.deferred, self.is_damaged = None, False
             is_outdated = other.needs_reload or other.exclusions != self.exclusions
             self.needs_reload = self._has_input and is_outdated
             self.is_loaded = self._readings.has_past_change = True
             self._readings.first_rewritten_row = 0
             self._publish_changes()
+
+    def mark_damaged(self) -> None:
+        """Flag all detectors as `warming_up` until `replace_state`, since any value may be wrong."""
+        self.is_damaged = True
+        self._publish_changes()
 
     def save_readings(self) -> None:
         """Let the owner replace the readings by a mapping of a file, which frees their memory."""
@@ -441,7 +447,8 @@ class History:
 
         is_shared is whether the neighbors' traffic has moved like the site's.
         """
-        return self.get_health(origin).list_flags(self.detector_ids, is_shared)
+        flags = self.get_health(origin).list_flags(self.detector_ids, is_shared)
+        return flags | {"warming_up": [*self.detector_ids]} if self.is_damaged else flags
 
     def find_flag_starts(
         self, origin: int, served_flags: dict[str, list[str]]

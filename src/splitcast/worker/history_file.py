@@ -9,6 +9,8 @@ checksums, and a block whose files are missing, torn or of other code is built a
 The mapping is private, so a new reading writes nothing to disk until the next save. A save writes
 only the changed pages of each ring, and the other arrays that the file does not have yet. It never
 overwrites a page that the saved readings still map.
+
+A mapped page changes with the file, so a small site uses a verified copy of the file instead.
 """
 
 import fcntl
@@ -16,7 +18,6 @@ import io
 import mmap
 import os
 import pickle
-import resource
 import shutil
 from collections import defaultdict
 from contextlib import suppress
@@ -85,11 +86,14 @@ class HistoryFile:
         block: History,
         is_read_only: bool = False,
         code_digest: bytes | None = None,
+        is_copied: bool = False,
     ) -> None:
         """With `is_read_only`, saving and deleting do nothing.
 
-        `code_digest` is the worker's `compute_code_digest`, if this process is a child of it.
+        `code_digest` is the worker's `compute_code_digest`, if this process is a child of it. With
+        `is_copied`, the readings use a copy of the file in memory instead of a mapping.
         """
+        self.is_copied = is_copied
         self._is_read_only, self._code_digest = is_read_only, code_digest
         scope = block.parameters, block.detector_ids, block.aliases
         name = xxhash.xxh3_128_hexdigest(msgpack.encode(scope))
@@ -98,7 +102,7 @@ class HistoryFile:
         self.index_path = self._data_path.with_suffix(".index")
         self._mapped: tuple[io.FileIO, _Index] | None = None
         self._replaced_stamp: tuple[int, int] | None = None
-        self._verified_stamp: tuple[int, int] | None = None  # see `may_be_damaged`
+        self._verified_mtime_ns: int | None = None
 
     def verify_files(self, block: History, buffer: memoryview | None = None) -> VerifiedFile | None:
         """Return None unless they are valid for `block`.
@@ -131,24 +135,31 @@ class HistoryFile:
             return None
         _, file, index = verified
         try:
-            readings = _map_readings(file, index, block.grid)
+            readings = _map_readings(file, index, block.grid, self.is_copied)
         except OSError:
             return None
         block.exchange_readings(lambda _: readings)
-        self._mapped, self._verified_stamp = (file, index), _read_damage_stamp(file)
+        self._mapped, self._verified_mtime_ns = (file, index), _read_mtime_ns(file)
         return index.chunk_digests
 
-    def may_be_damaged(self) -> bool:
-        """Return whether the mapped pages can have changed since their last verification."""
-        return bool(self._mapped and _read_damage_stamp(self._mapped[0]) != self._verified_stamp)
+    @property
+    def is_mapped(self) -> bool:
+        return self._mapped is not None and not self.is_copied
+
+    def is_modified(self) -> bool:
+        """Return whether another process has written to the file since its last verification."""
+        return bool(self._mapped and _read_mtime_ns(self._mapped[0]) != self._verified_mtime_ns)
 
     def is_mapping_intact(self) -> bool:
         """Call it before a save or a copy, either of which would give damage a new checksum."""
-        if self._mapped is None:
+        if (mapped := self._mapped) is None:
             return True
-        file, index = self._mapped
-        self._verified_stamp = _read_damage_stamp(file)
-        return _verify_extents(file, [*index.ring_extents, *index.other_extents])
+        file, index = mapped
+        self._verified_mtime_ns = _read_mtime_ns(file)
+        is_intact = _verify_extents(file, [*index.ring_extents, *index.other_extents])
+        if self.is_copied and not is_intact:
+            self._mapped = None  # so the next save writes a new file
+        return is_intact or self.is_copied
 
     def save_readings(self, block: History, chunk_digests: ChunkDigests) -> None:
         """Write the readings of `block`, and replace them by a mapping of the file."""
@@ -157,8 +168,8 @@ class HistoryFile:
             if block.needs_reload:  # the readings are not those of its key
                 return readings
             file, index = self._write_files(self._compute_key(block), readings, chunk_digests)
-            self._mapped, self._verified_stamp = (file, index), _read_damage_stamp(file)
-            return _map_readings(file, index, block.grid)
+            self._mapped, self._verified_mtime_ns = (file, index), _read_mtime_ns(file)
+            return _map_readings(file, index, block.grid, self.is_copied)
 
         if self._is_read_only:
             return
@@ -310,18 +321,32 @@ class _Unpickler(pickle.Unpickler):
         return self._arrays[reference]
 
 
-def _map_readings(file: io.FileIO, index: _Index, grid: TimeGrid) -> ScreenedReadings:
-    memory = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
+def _map_readings(
+    file: io.FileIO, index: _Index, grid: TimeGrid, is_copied: bool
+) -> ScreenedReadings:
+    if is_copied:
+        memory = _copy_extents(file, [*index.ring_extents, *index.other_extents])
+    else:
+        memory = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
     readings: ScreenedReadings = _Unpickler(index, memory, grid).load()
     index.content = b""
     return readings
 
 
-def _read_damage_stamp(file: io.FileIO) -> tuple[int, int] | None:
-    """A cached page changes only by a write, or if a major fault reads it from the disk again."""
+def _copy_extents(file: io.FileIO, extents: list[_Extent]) -> mmap.mmap:
+    """Return anonymous memory that has each of `extents` at its offset. The rest takes no pages."""
+    end = max((item.offset + item.size for item in extents), default=PAGE_SIZE)
+    memory = mmap.mmap(-1, end, mmap.MAP_PRIVATE)
+    for offset, size, expected in {*extents}:
+        os.preadv(file.fileno(), [part := memoryview(memory)[offset : offset + size]], offset)
+        if _compute_digest(part) != expected:
+            raise OSError(f"the history file is damaged at offset {offset}")
+    return memory
+
+
+def _read_mtime_ns(file: io.FileIO) -> int | None:
     with suppress(OSError):
-        fault_count = resource.getrusage(resource.RUSAGE_SELF).ru_majflt
-        return os.fstat(file.fileno()).st_mtime_ns, fault_count
+        return os.fstat(file.fileno()).st_mtime_ns
     return None
 
 

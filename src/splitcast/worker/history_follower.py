@@ -39,6 +39,7 @@ MAX_LIVE_AGE_S = 900  # screening usually resumes from a checkpoint just before 
 MAX_SMALL_SITE_AGE_S = 2 * HOUR_S  # it resumes from the start of the day, in few blocks
 MAX_LIVE_ROW_COUNT = 64
 MIN_SCATTERED_BLOCK_COUNT = 5  # fewer are screened and forecast within a tenth of a second
+MAX_COPIED_BLOCK_COUNT = 4  # a larger site maps its files, which halves its memory
 BLOCK_TIMEOUT_S = 0.25  # of a post, for a block that is being copied or saved
 ANNOTATION_TIMEOUT_S = 0.5
 LOCK_TIMEOUT_S = 1.0  # of a post, for the thread that is adding earlier ones
@@ -83,9 +84,12 @@ class StoreFollower:
         """Make it the prepared one. Each of its new blocks follows the store once it is loaded."""
         with self.lock:
             history.annotations = self.history.annotations
+            is_copied = len(history.blocks) <= MAX_COPIED_BLOCK_COUNT
             for block in history.blocks:
                 if block not in self.states:
-                    file = HistoryFile(self.state_directory, block, self.is_read_only)
+                    file = HistoryFile(
+                        self.state_directory, block, self.is_read_only, is_copied=is_copied
+                    )
                     self.states[block], block.is_loaded = BlockState(file), False
                     if not self.is_read_only:
                         self.states[block].load_former_timestamp()

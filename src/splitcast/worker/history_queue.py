@@ -6,7 +6,7 @@ one piece, and a correction of today does not wait for the screening of an impor
 - Changed chunks are compared with their blocks. The differing rows become pending.
 - Pending rows within a day of a block's newest reading are screened in place, and others in a copy.
 - A block that has lost a reading, has no valid file or gets very many readings is built again.
-- A block is saved when it is due, and its file is verified when it may have been damaged.
+- A block is saved when it is due, and the mapped files are verified in turn.
 """
 
 import logging
@@ -53,7 +53,7 @@ MAX_PENDING_VALUE_COUNT = 32_000_000  # the blocks with more are built again
 MIN_PARALLEL_READING_COUNT = 20_000_000  # fewer take a few seconds in one process
 LOADING_THREAD_COUNT = 4
 READ_BUFFER_SIZE = 14 << 20  # of such a thread; it holds a ring
-# Short of memory, every file may be damaged all the time. Verifying them then takes 1% of the time.
+# Any process may read a damaged page from the disk, so verifying files always takes 1% of the time.
 MIN_VERIFICATION_PAUSE_S, VERIFICATION_PAUSE_FACTOR, VERIFICATION_TURN_S = 5.0, 100, 0.05
 
 Verifications = dict[History, Future[VerifiedFile | None]]
@@ -72,7 +72,8 @@ class HistoryQueue:
         self._ready_blocks: dict[bool, dict[History, None]] = {True: {}, False: {}}
         self._leaves_pauses = False
         self._verification_time = time.monotonic() + MIN_VERIFICATION_PAUSE_S
-        self._verified_index = 0  # of the block that was verified last
+        self._rotation_time = 0.0  # from which unmodified files are verified again
+        self._verified_index = 0  # of the last of those
 
     def run_pieces(
         self,
@@ -345,27 +346,34 @@ class HistoryQueue:
                 yield
 
     def _verify_mapped_files(self) -> Iterator[None]:
+        """Verify the modified files, and the next few others if those are due."""
         if (start_time := time.monotonic()) < self._verification_time:
             return
-        blocks, duration_s = self._follower.history.blocks, 0.0
-        for index in range(self._verified_index + 1, self._verified_index + 1 + len(blocks)):
-            state = self._states[blocks[index % len(blocks)]]
-            if not state.is_outdated and state.file.may_be_damaged():
-                _verify_mapping(state)
-                self._verified_index = index % len(blocks)
-                if (duration_s := time.monotonic() - start_time) > VERIFICATION_TURN_S:
+        all_blocks, first_index = self._follower.history.blocks, self._verified_index + 1
+        states = {
+            x: self._states[x] for x in (*all_blocks[first_index:], *all_blocks[:first_index])
+        }
+        states = {x: y for x, y in states.items() if y.file.is_mapped and not y.is_outdated}
+        if start_time >= self._rotation_time:
+            for block in states:
+                self._verify_mapping(block)
+                self._verified_index = all_blocks.index(block)
+                if time.monotonic() - start_time > VERIFICATION_TURN_S:
                     break
-        pause_s = max(VERIFICATION_PAUSE_FACTOR * duration_s, MIN_VERIFICATION_PAUSE_S)
-        self._verification_time = time.monotonic() + pause_s
-        if duration_s:
-            yield
+            duration_s = time.monotonic() - start_time
+            self._rotation_time = start_time + VERIFICATION_PAUSE_FACTOR * duration_s
+        for block, state in states.items():
+            if state.file.is_modified():
+                self._verify_mapping(block)
+                yield
+        self._verification_time = time.monotonic() + MIN_VERIFICATION_PAUSE_S
 
     def _save_block(self, block: History) -> None:
         """A block that cannot be saved stays in memory, and is built again at the next start."""
         state, blocks = self._states[block], self._follower.history.blocks
         state.saved_timestamp, state.save_time = block.latest_timestamp, time.monotonic()
         state.needs_save = False
-        if not _verify_mapping(state):
+        if not self._verify_mapping(block):
             return
         try:
             digests = self._follower.read_loaded_digests([block])
@@ -380,10 +388,11 @@ class HistoryQueue:
             if len(blocks) > 1 and not self._follower.is_read_only:  # one is quickly built
                 state.file.sync_files()
 
-
-def _verify_mapping(state: BlockState) -> bool:
-    """Return whether the block's file is intact. Otherwise the block is built again."""
-    if not (is_intact := state.file.is_mapping_intact()):
-        logger.warning("history file damaged", extra={"path": str(state.file.index_path)})
-        state.needs_build = True
-    return is_intact
+    def _verify_mapping(self, block: History) -> bool:
+        """Return whether the block's file is intact. Otherwise the block is built again."""
+        if not (is_intact := (state := self._states[block]).file.is_mapping_intact()):
+            logger.warning("history file damaged", extra={"path": str(state.file.index_path)})
+            state.needs_build = True
+            block.mark_damaged()
+            self._follower.queue_event.set()
+        return is_intact
