@@ -458,15 +458,48 @@ def test_block_that_becomes_outdated_while_the_queue_pauses_is_skipped(store, mo
     site.check_history()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WK8: a new block has no file")
-def test_start_after_a_change_of_detectors_has_the_others_of_their_block(store, monkeypatch):
-    site, partition = Site(store), [(*PARTITION[0], "m"), *PARTITION[1:]]
-    monkeypatch.setattr(history_queue, "MIN_PARALLEL_READING_COUNT", 0)
-    monkeypatch.setattr(history_builder, "_spawn_builder", Mock(side_effect=OSError))
-    monkeypatch.setattr(history_queue.BuilderProcesses, "poll_processes", lambda _: True)
-    history = SiteHistory(site.parameters, [*DETECTOR_IDS, "m"], LINKS, None, partition)
-    HistoryLoader(store, history).load_first_blocks()
-    assert history.get_block("a").is_loaded
+def start_without_builders(site, monkeypatch, partition):
+    """Start like a large site whose builders have not finished yet."""
+    detector_ids = sorted(key for block in partition for key in block)
+    history = SiteHistory(site.parameters, detector_ids, LINKS, None, partition)
+    with monkeypatch.context() as patches:
+        patches.setattr(history_queue, "MIN_PARALLEL_READING_COUNT", 0)
+        patches.setattr(history_builder, "_spawn_builder", Mock(side_effect=OSError))
+        patches.setattr(history_queue.BuilderProcesses, "poll_processes", lambda _: True)
+        site.loader = HistoryLoader(site.store, history)
+        site.loader.load_first_blocks()
+    return history
+
+
+@pytest.mark.parametrize(
+    "partition",
+    [[(*PARTITION[0], "m"), *PARTITION[1:]], [tuple("adgjb"), tuple("eh"), PARTITION[2]]],
+)
+def test_start_after_a_change_of_detectors_has_the_others_of_their_block(
+    store, monkeypatch, partition
+):
+    site = Site(store)
+    site.post_readings(range(site.row_count - 100, site.row_count + 3))  # which no file has
+    for _ in range(2):
+        history = start_without_builders(site, monkeypatch, partition)
+        assert history.get_block("a").is_loaded
+        site.check_history()
+    import_readings(site, range(600), "m")
+    site.follow_store()
+    site.check_history()
+
+
+def test_start_derives_no_block_from_a_damaged_file(store, monkeypatch):
+    damage_files(site := Site(store))
+    history = start_without_builders(site, monkeypatch, [(*PARTITION[0], "m"), *PARTITION[1:]])
+    assert not history.get_block("a").is_loaded
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WK8: no file of other code is used")
+def test_start_after_an_upgrade_has_every_block(store, monkeypatch):
+    site = Site(store)
+    monkeypatch.setattr("splitcast.worker.history_file.compute_code_digest", lambda: bytes(16))
+    assert all(x.is_loaded for x in start_without_builders(site, monkeypatch, PARTITION).blocks)
 
 
 def test_late_reading_does_not_wait_for_a_backfill_of_the_other_blocks(store):
@@ -496,7 +529,6 @@ def test_late_readings_do_not_starve_a_backfill(store):
     assert site.list_versions()[0] > versions[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WK21: a pass compares all chunks")
 def test_late_reading_does_not_wait_for_the_comparison_of_a_backfill(store, monkeypatch):
     monkeypatch.setattr("splitcast.worker.history_reader.MAX_SPAN_READING_COUNT", 1)
     site = Site(store, is_started=False)

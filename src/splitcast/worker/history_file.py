@@ -27,7 +27,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import xxhash
-from msgspec import Struct, msgpack
+from msgspec import DecodeError, Struct, msgpack
 from numpy.typing import NDArray
 
 from splitcast.history.history import History
@@ -52,6 +52,7 @@ VERIFIED_SIZE = 500 * PAGE_SIZE  # under 2 MiB, so that its buffer is reused wit
 MAX_WRITE_SIZE = 16 * PAGE_SIZE
 MIN_CONCURRENT_SIZE = 1 << 20  # a smaller array is hashed in less time than regaining the GIL takes
 MIN_FREE_BYTES = 256 << 20  # beside the file, since the stores need the space more
+KEY_SIZE = 16
 _PICKLED_NAMES = {"dtype", "ndarray", "scalar", "_reconstruct", "_frombuffer"}
 
 _Bytes = NDArray[np.uint8]
@@ -63,7 +64,12 @@ class _Extent(NamedTuple):
     digest: bytes
 
 
-class _Index(Struct):
+class BlockScope(Struct):
+    detector_ids: tuple[str, ...]
+    aliases: dict[str, str]
+
+
+class _Index(BlockScope):
     chunk_digests: ChunkDigests  # the block has all readings of the chunks with these digests
     content: bytes
     ring_extents: list[_Extent]
@@ -97,6 +103,7 @@ class HistoryFile:
         self._is_read_only, self._code_digest = is_read_only, code_digest
         scope = block.parameters, block.detector_ids, block.aliases
         name = xxhash.xxh3_128_hexdigest(msgpack.encode(scope))
+        self._scope = block.detector_ids, block.aliases
         self._data_path = state_directory / HISTORY_DIRECTORY / f"{name}.data"
         self._partial_path = self._data_path.with_suffix(".partial")
         self.index_path = self._data_path.with_suffix(".index")
@@ -230,7 +237,8 @@ class HistoryFile:
             end += _round_to_pages(len(array))
         extents, free_extents = _write_other_arrays(file, pickler.others, previous, end)
         fcntl.flock(file, fcntl.LOCK_SH)
-        index = _Index(chunk_digests, stream.getvalue(), ring_extents, extents, free_extents)
+        content = stream.getvalue()
+        index = _Index(*self._scope, chunk_digests, content, ring_extents, extents, free_extents)
         with _open_locked(
             path := self.index_path.with_suffix(".new"), os.O_RDWR | os.O_CREAT
         ) as new:
@@ -261,6 +269,17 @@ class HistoryFile:
         file = _open_locked(self._partial_path, os.O_RDWR | os.O_CREAT | os.O_EXCL)
         file.truncate(PAGE_SIZE)  # a small block has no extent, and mmap rejects an empty file
         return file, None
+
+
+def read_other_scopes(state_directory: Path, known: list[HistoryFile]) -> list[BlockScope]:
+    """Return the detectors of each saved block but `known`. Nothing is verified yet."""
+    scopes, known_paths = [], {file.index_path for file in known}
+    with suppress(OSError):
+        for path in sorted({*(state_directory / HISTORY_DIRECTORY).glob("*.index")} - known_paths):
+            with suppress(OSError, DecodeError, UnicodeError):
+                content = memoryview(path.read_bytes())[CHECKSUM_SIZE + KEY_SIZE :]
+                scopes.append(msgpack.decode(content, type=BlockScope))
+    return scopes
 
 
 def delete_other_files(state_directory: Path, kept: list[HistoryFile]) -> None:

@@ -31,7 +31,7 @@ from splitcast.worker.history_builder import (
     build_blocks,
     derive_block,
 )
-from splitcast.worker.history_file import delete_other_files
+from splitcast.worker.history_file import HistoryFile, delete_other_files, read_other_scopes
 from splitcast.worker.history_follower import Candidate, StoreFollower
 from splitcast.worker.history_queue import LOADING_THREAD_COUNT, HistoryQueue, Verifications
 from splitcast.worker.history_reader import get_loadable_end, list_chunk_indexes
@@ -43,6 +43,7 @@ MAX_DEFERRAL_S, OVERDUE_BLOCK_SHARE = 65.0, 0.25
 # For the changes that the files lack. A start leaves the rest of them to the queue's thread.
 SMALL_START_TIMEOUT_S, LARGE_START_TIMEOUT_S = 10.0, 0.5
 MAX_SOURCE_COUNT = 40  # summed over the derived blocks; beyond it, the store is quicker to read
+MAX_FIRST_DERIVED_BLOCK_COUNT = 6  # each delays a start by up to 3 s
 BACKLOG_POLL_PERIOD_S = 0.005
 REBUILD_TIMEOUT_S = 600.0  # the queue may be failing
 
@@ -80,8 +81,9 @@ class HistoryLoader(StoreFollower):
         candidates = self.queue.read_files(self._verify_first_files())
         self._verifications = {}
         self.adopt_candidates(candidates, after_span, is_urgent=True)
+        if is_large := self.queue.is_large(self.history.blocks):
+            self._derive_first_blocks(after_span)
         self.delete_unused_files()
-        is_large = self.queue.is_large(self.history.blocks)
         timeout_s = LARGE_START_TIMEOUT_S if is_large else SMALL_START_TIMEOUT_S
         self.queue.run_pieces(after_span, time.monotonic() + timeout_s, not is_large)
         if not is_large:
@@ -243,6 +245,41 @@ class HistoryLoader(StoreFollower):
             blocks = [x for x in self.history.blocks if not self.states[x].needs_build]
             self._verifications = self.queue.verify_files(blocks)
         return self._verifications
+
+    def _derive_first_blocks(self, after_span: Callable[[], object]) -> None:
+        """Load the blocks of a change of detectors from the files of the previous blocks.
+
+        They have forecasts while the queue builds them from the store, which can take minutes.
+        """
+        history, directory = self.history, self.state_directory
+        states = {x: self.states[x] for x in history.blocks}
+        if not (blocks := [x for x, y in states.items() if not (x.is_loaded or y.needs_build)]):
+            return
+        scopes = read_other_scopes(directory, [state.file for state in states.values()])
+        scopes_by_block = {
+            block: own_scopes
+            for block in blocks
+            if (own_scopes := [x for x in scopes if any(map(block.has_detector, x.detector_ids))])
+        }
+        if len(scopes_by_block) > MAX_FIRST_DERIVED_BLOCK_COUNT:
+            return
+        for block, own_scopes in scopes_by_block.items():
+            sources, digest_sets = [], []
+            for scope in own_scopes:
+                source = History(history.parameters, scope.detector_ids, (), scope.aliases)
+                source.declare_annotations(block.annotations)  # its key has their exclusions
+                digests = HistoryFile(directory, source, is_read_only=True).load_readings(source)
+                if digests is None:
+                    break
+                sources.append(source)
+                digest_sets.append({*digests.items()})
+            else:
+                derived = derive_block(self.store, history.detector_ids, block, sources)
+                digests, states[block].needs_build = dict(set.intersection(*digest_sets)), True
+                self.adopt_candidates([Candidate(block, derived, digests, False)], after_span)
+                if block.is_loaded:
+                    with suppress(OSError):  # no digest applies to a new detector
+                        states[block].file.save_readings(block, {})
 
     def _derive_candidates(self, history: SiteHistory, blocks: list[History]) -> list[Candidate]:
         """Give all of `blocks` the readings of the current ones, and a file, or return none.

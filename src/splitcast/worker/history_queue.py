@@ -23,7 +23,7 @@ import numpy as np
 
 from splitcast.errors import StorageError
 from splitcast.history.history import History
-from splitcast.schema.time_grid import DAY_S
+from splitcast.schema.time_grid import DAY_S, HOUR_S
 from splitcast.storage.readings.chunks import CHUNK_INTERVALS
 from splitcast.system.foreground import MIN_TURN_COUNT, pause_between_items, yield_to_foreground
 from splitcast.system.threads import pause_thread
@@ -49,6 +49,7 @@ from splitcast.worker.screening_file import ScreeningFile
 LANE_TURN_S = 0.5  # after which a lane starts no further piece until the others have had theirs
 # Of a piece's duration. Its block needs a new forecast, and the main thread its usual share of GIL.
 PAUSE_FACTOR, MAX_PAUSE_S = 1.0, 0.25
+MAX_LATE_AGE_S = 2 * HOUR_S  # of the readings that overtake the comparison of a backfill
 MAX_PENDING_VALUE_COUNT = 32_000_000  # the blocks with more are built again
 MIN_PARALLEL_READING_COUNT = 20_000_000  # fewer take a few seconds in one process
 LOADING_THREAD_COUNT = 4
@@ -253,14 +254,34 @@ class HistoryQueue:
                     indexes |= changed
         if blocks:
             reader = SpanReader(self._store, blocks)
-            for run in reader.list_runs(indexes):
+            runs = reader.list_runs(indexes)
+            for run in runs:
                 start_time = time.monotonic()
                 self._compare_run(reader, blocks, run)
+                if is_near and run not in runs[-2:]:
+                    self._compare_late_chunks()
                 self._pause_after_piece(start_time, len(blocks))
                 yield
         for block in follower.history.blocks:
             if self._list_pending_indexes(block, is_near):
                 self._ready_blocks[is_near][block] = None
+
+    def _compare_late_chunks(self) -> None:
+        """Make the blocks with changes just before their newest reading ready at once."""
+        follower, span_s, late_indexes = self._follower, self._store.chunk_span_s, {}
+        with follower.lock:
+            for block in follower.history.blocks:
+                state, latest = self._states[block], block.latest_timestamp or 0
+                late = range((latest - MAX_LATE_AGE_S) // span_s, latest // span_s + 1)
+                if not state.is_outdated and (changed := state.changed_indexes.intersection(late)):
+                    late_indexes[block] = changed
+        if blocks := [*late_indexes]:
+            reader = SpanReader(self._store, blocks)
+            for run in reader.list_runs(set[int]().union(*late_indexes.values())):
+                self._compare_run(reader, blocks, run)
+            for block, indexes in late_indexes.items():
+                if not indexes.isdisjoint(self._states[block].pending):
+                    self._ready_blocks[True][block] = None
 
     def _compare_run(self, reader: SpanReader, blocks: list[History], run: range) -> None:
         stops = {}
@@ -271,6 +292,8 @@ class HistoryQueue:
                 state.changed_indexes.difference_update(run)
                 if not state.compared_indexes.isdisjoint(run):
                     stops[block] = state.live_start
+        if not stops:
+            return
         span, parts = reader.read_run(run, extend_times(self._follower.find_times(), stops))
         value_count = sum(
             self._states[x].pending_value_count for x in self._follower.history.blocks
