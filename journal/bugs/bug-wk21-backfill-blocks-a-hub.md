@@ -12,7 +12,10 @@ The queue then took the compared blocks first in, first out, so a reading that w
 Now every second piece takes the block with the newest pending reading. The other pieces keep their order, so late readings cannot starve a backfill.
 The tests are `test_late_reading_does_not_wait_for_a_backfill_of_the_other_blocks` and `test_late_readings_do_not_starve_a_backfill` in tests/worker/test_history_queue.py. This part was not timed at a hub.
 
-**Still open.** Such a reading still waits until the backfill's chunks have been compared with the blocks. `test_late_reading_does_not_wait_for_the_comparison_of_a_backfill` is expected to fail. A whole interval of 36,000 detectors took about 4 s to reach the forecasts during a backfill, and 3 s without one, against a limit of 2 s. That depends on the processor, so it has no test.
+Such a reading also waited until all chunks of the backfill had been compared with the blocks. Between two pieces of that comparison, the queue now compares the changed chunks within 2 hours of each block's newest reading, and makes those blocks ready at once.
+`test_late_reading_does_not_wait_for_the_comparison_of_a_backfill` shows it.
+
+**Still open.** A late reading still waits for one turn of each other lane. A whole interval of 36,000 detectors took about 4 s to reach the forecasts during a backfill, and 3 s without one, against a limit of 2 s. That depends on the processor, so it has no test.
 
 **Cost.** A backfill reaches the forecasts later than its reply.
 
