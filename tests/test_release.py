@@ -1,9 +1,11 @@
 import fcntl
+import re
 import shutil
 import signal
 import subprocess
 import sys
 from contextlib import suppress
+from pathlib import Path
 from subprocess import PIPE
 
 import psutil
@@ -56,8 +58,11 @@ def test_child_that_is_stopped_before_its_exec_does_not_block_its_parent(tmp_pat
         parent = psutil.Popen([sys.executable, "-c", SPAWNING_PROGRAM, path], stdout=PIPE)
         wait_until(lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
         children = parent.children()
-        for child in children:
-            child.suspend()
+        [child] = (x for x in children if x.status() != psutil.STATUS_STOPPED)
+        child.suspend()
+        # A signal that is still pending at the lease's end would stop it after its `exec`.
+        status_path = Path(f"/proc/{child.pid}/status")
+        wait_until(lambda: re.search(r"ShdPnd:\s+0+\n", status_path.read_text()))
     try:
         assert parent.communicate(timeout=10)[0] == b"0 0\n"
     finally:
