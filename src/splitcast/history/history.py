@@ -281,7 +281,7 @@ class History:
             self._publish_changes()
 
     def mark_damaged(self) -> None:
-        """Flag all detectors as `warming_up` until `replace_state`, since any value may be wrong."""
+        """Flag all detectors as `warming_up` until `replace_state`. Any value may be wrong."""
         self.is_damaged = True
         self._publish_changes()
 

@@ -27,7 +27,6 @@ from splitcast.schema.time_grid import DAY_S, HOUR_S
 from splitcast.storage.readings.chunks import CHUNK_INTERVALS
 from splitcast.system.foreground import MIN_TURN_COUNT, pause_between_items, yield_to_foreground
 from splitcast.system.threads import pause_thread
-from splitcast.worker.history_block_state import BlockState
 from splitcast.worker.history_builder import (
     BATCH_BLOCK_COUNT,
     MAX_PROCESS_COUNT,
