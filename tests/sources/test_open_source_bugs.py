@@ -2,19 +2,16 @@
 
 import gzip
 import os
-from io import BytesIO
 
 import pytest
 
-from splitcast.ingest.parser import create_site_parser
-from splitcast.ingest.samples.source import Source
 from splitcast.ingest.samples.timestamps import format_timestamp
 from splitcast.sources import http_source, mqtt_digests
 from tests.sources.test_directory_and_mqtt_sources import format_csv, read_all_files, write_file
 from tests.sources.test_http_source import create_mapping, get_query, list_codes
 from tests.sources.test_split_lanes import format_lanes
 from tests.support.feed_servers import format_reply, needs_mosquitto, run_broker, run_feed_server
-from tests.support.readings import START, create_configuration
+from tests.support.readings import START
 from tests.support.tables import create_workbook
 
 
@@ -164,15 +161,15 @@ def test_text_that_differs_from_the_usual_last_page_is_an_error(site):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="KJ19: the lanes of a post are counted in that post"
+    strict=True, raises=AssertionError, reason="KJ19: a removed lane gives the same documents"
 )
-def test_post_that_omits_a_lane_gives_no_partial_sum():
-    source = Source(mapping=create_mapping(lane="lane", lane_count="all"))
-    configuration, accepted_counts = create_configuration(), []
-    for body in (format_lanes([0, 1]), format_lanes([0], 1)):
-        parser = create_site_parser(source, configuration, START + 600, max_cell_count=1000)
-        accepted_counts.append(parser.parse_stream(BytesIO(body.encode()), "post").accepted_count)
-    assert accepted_counts == [2, 0]
+def test_lane_that_is_omitted_for_over_an_hour_gives_no_partial_sum(site):
+    replies = iter([format_lanes([0, 1]), format_lanes([0], 61), format_lanes([0, 1], 62)])
+    with run_feed_server(lambda _: format_reply(next(replies))) as feed:
+        site.start_source(create_mapping(lane="lane", lane_count="all"), url=feed.url)
+        for _ in range(3):
+            site.run_poll()
+    assert site.get_flows() == {(0, "a"): 3, (62, "a"): 3}
 
 
 @pytest.mark.xfail(

@@ -22,6 +22,7 @@ from splitcast.cli.source import add_source_options, pop_description
 from splitcast.errors import InputError
 from splitcast.ingest.files import parse_files
 from splitcast.ingest.parser import create_site_parser
+from splitcast.ingest.stored_lanes import StoredLanes
 
 
 @click.command()
@@ -47,7 +48,12 @@ def import_readings(
     """
     yield_to_site(directory)
     configuration = load_current_configuration(directory)
-    parser = create_site_parser(pop_description(options, directory), configuration, time.time())
+    source, lanes = pop_description(options, directory), StoredLanes(configuration)
+    lane_history = None
+    if source.has_all_lanes():
+        with open_editor(configuration) as editor:
+            lane_history = lanes.load_history(editor.store, source)
+    parser = create_site_parser(source, configuration, time.time(), None, lane_history)
     parser.has_store = True
     with create_progress() as progress:
         task = progress.add_task("")
@@ -94,3 +100,4 @@ def import_readings(
         description = ", ".join(path.name for path in files)
         contents = (content for result in results for content in result.load_contents())
         editor.store_import(contents, description, overwrite or bool(overwritten_count))
+        lanes.save_history(editor.store, editor.writer)

@@ -22,6 +22,7 @@ from splitcast.ingest.samples import aggregation, periods, validation
 from splitcast.ingest.samples.detector_index import DetectorIndex
 from splitcast.ingest.samples.doubts import check_doubt
 from splitcast.ingest.samples.gaps import encode_keys
+from splitcast.ingest.samples.lane_history import LaneHistory
 from splitcast.ingest.samples.report import ParsedReadings
 from splitcast.ingest.samples.sample_set import ReadContext, SampleSet
 from splitcast.ingest.samples.samples import REJECTED, Samples, get_keys
@@ -173,6 +174,8 @@ class ReadingsParser:
             context.source, target, interval_s, detectors.known_ids, facts, sample_set.findings
         )
         duplicates, interval_count = aggregation.Duplicates(), 0
+        # The same options may also read a table of another quantity, which may have fewer lanes.
+        lane_history = context.lane_history if self.mapping or target == quantity else None
         if period_s == context.interval_s and not (max_cell_count or stated_period_s):
             self._short_files.add_file(sample_set, target)
         for samples in sample_set.iterate_windows():
@@ -207,7 +210,7 @@ class ReadingsParser:
             samples = duplicates.merge_samples(samples)
             if lanes and len(samples):
                 samples, rejected_count = lanes.sum_lanes(
-                    samples, unchecked_keys, result.findings, target, context.lane_history
+                    samples, unchecked_keys, result.findings, target, lane_history
                 )
                 result.accepted_count -= rejected_count
             if len(samples):
@@ -282,6 +285,7 @@ def create_site_parser(
     configuration: SiteConfiguration,
     now: float,
     max_cell_count: int | None = None,
+    lane_history: LaneHistory | None = None,
 ) -> ReadingsParser:
     """Return a parser for the readings of one site. `max_cell_count` marks a request."""
     parameters, site_id = configuration.manifest.parameters, configuration.site_id
@@ -304,6 +308,7 @@ def create_site_parser(
         units,
         parameters.interval_s,
         max_cell_count,
+        lane_history=lane_history,
         is_quantity_default=is_default,
     )
     return ReadingsParser(context)

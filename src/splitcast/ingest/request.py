@@ -4,13 +4,14 @@ import gzip
 import io
 import re
 import zlib
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import IO, Annotated
 
 import msgspec
 
 from splitcast.errors import InputError
 from splitcast.ingest.parser import create_site_parser
+from splitcast.ingest.samples.lane_history import LaneHistory
 from splitcast.ingest.samples.report import ParsedReadings
 from splitcast.ingest.samples.source import (
     Source,
@@ -42,6 +43,7 @@ def parse_readings_request(
     query: Mapping[str, str],
     configuration: SiteConfiguration,
     now: float,
+    load_lane_history: Callable[[Source], LaneHistory | None] = lambda _: None,
 ) -> ParsedReadings:
     """Parse JSON, CSV, XML or a multipart form. Raises InputError if it is unusable as a whole."""
     fields = dict(query)
@@ -55,9 +57,9 @@ def parse_readings_request(
         saved = select_description(configuration.read_document(read_saved_descriptions), name)
     if not saved.encoding and (charset := re.search(r'(?i);\s*charset="?([\w-]+)', content_type)):
         fields.setdefault("encoding", charset[1])
-    parser = create_site_parser(
-        create_description(fields, saved), configuration, now, MAX_CELL_COUNT
-    )
+    description = create_description(fields, saved)
+    lane_history = load_lane_history(description)
+    parser = create_site_parser(description, configuration, now, MAX_CELL_COUNT, lane_history)
     media_type = content_type.partition(";")[0].strip().lower()
     parts = _decompress_streams([body])
     if media_type == "multipart/form-data":

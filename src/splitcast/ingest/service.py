@@ -9,8 +9,11 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from splitcast.ingest.samples.lane_history import LaneHistory
 from splitcast.ingest.samples.posted_rows import PostedRows
 from splitcast.ingest.samples.report import ParsedReadings
+from splitcast.ingest.samples.source import Source
+from splitcast.ingest.stored_lanes import StoredLanes
 from splitcast.schema.readings import ReadingBlock, ReadingParts
 from splitcast.storage.readings.changes import ChangePlanner, OperationWriter, run_operations
 from splitcast.storage.readings.operations import OperationResult
@@ -121,6 +124,12 @@ class ReadingService:
             with self._store.open_records() as records:
                 changed += select_changed_values(records, pull, [content])
         return changed
+
+    def load_lane_history(self, lanes: StoredLanes, source: Source) -> LaneHistory | None:
+        return lanes.load_history(self._store, source)
+
+    def save_lane_history(self, lanes: StoredLanes) -> None:
+        lanes.save_history(self._store, self._writer)
 
     def read_saved_source(self, source: str) -> SavedSource:
         with self._store.open_records() as records:

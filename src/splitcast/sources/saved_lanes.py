@@ -2,15 +2,13 @@
 
 import math
 import time
-import zlib
 
 import numpy as np
 import xxhash
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from splitcast.ingest.samples.lane_history import HISTORY_TYPE, LaneHistory
-from splitcast.ingest.samples.mapping import ALL_LANES
+from splitcast.ingest.samples.lane_history import LaneHistory
 from splitcast.sources.messages import SourceTask
 
 DOCUMENT_NAME = "lanes"
@@ -23,16 +21,11 @@ class SavedLanes:
     def __init__(self, task: SourceTask, documents: dict[str, bytes]) -> None:
         source, configuration = task.source, task.configuration
         self._detector_ids = configuration.manifest.sites[configuration.site_id].detectors
-        lane_count = (source.mapping or source).lane_count
-        self.history = LaneHistory(len(self._detector_ids)) if lane_count == ALL_LANES else None
+        self.history = LaneHistory(len(self._detector_ids)) if source.has_all_lanes() else None
         # Another mapping may select other lanes.
         self._digest = xxhash.xxh3_64_hexdigest(msgpack.encode(replace(source, pull=None)))
         if self.history and (content := documents.get(DOCUMENT_NAME)):
-            digest, detector_ids, entries = msgpack.decode(zlib.decompress(content))
-            saved = dict(zip(detector_ids, np.frombuffer(entries, HISTORY_TYPE), strict=True))
-            for index, detector_id in enumerate(self._detector_ids):
-                if digest == self._digest and detector_id in saved:
-                    self.history.entries[index] = saved[detector_id]
+            self.history.decode_entries(content, self._digest, self._detector_ids)
         self._saved_entries = self.history.entries.copy() if self.history else None
         self._save_time = -math.inf
 
@@ -45,5 +38,4 @@ class SavedLanes:
         if np.array_equal(entries[field], saved[field]):
             return {}
         self._saved_entries, self._save_time = entries.copy(), time.monotonic()
-        content = msgpack.encode((self._digest, self._detector_ids, entries.tobytes()))
-        return {DOCUMENT_NAME: zlib.compress(content, 1)}
+        return {DOCUMENT_NAME: self.history.encode_entries(self._digest, self._detector_ids)}

@@ -1,6 +1,10 @@
 """The number of lanes that earlier inputs of a source have had for each detector."""
 
+import zlib
+from collections.abc import Sequence
+
 import numpy as np
+from msgspec import msgpack
 from numpy.typing import NDArray
 
 # A lane that is absent for longer counts as removed. Until then, its detector has no reading.
@@ -17,6 +21,23 @@ class LaneHistory:
 
     def __init__(self, detector_count: int) -> None:
         self.entries = np.zeros(detector_count, HISTORY_TYPE)
+
+    def encode_entries(self, digest: str, detector_ids: Sequence[str]) -> bytes:
+        """`digest` identifies the options that select the lanes."""
+        return zlib.compress(msgpack.encode((digest, detector_ids, self.entries.tobytes())), 1)
+
+    def decode_entries(self, content: bytes, digest: str, detector_ids: Sequence[str]) -> None:
+        """Load those of `detector_ids`, unless `content` was encoded with another `digest`."""
+        saved_digest, saved_ids, data = msgpack.decode(zlib.decompress(content))
+        if saved_digest != digest:
+            return
+        saved = np.frombuffer(data, HISTORY_TYPE)
+        if saved_ids == list(detector_ids):
+            self.entries[:] = saved
+            return
+        indexes = {detector_id: index for index, detector_id in enumerate(saved_ids)}
+        rows = np.array([indexes.get(detector_id, -1) for detector_id in detector_ids], np.intp)
+        self.entries[rows >= 0] = saved[rows[rows >= 0]]
 
     def get_min_counts(
         self, detectors: NDArray[np.int32], times: NDArray[np.int64]

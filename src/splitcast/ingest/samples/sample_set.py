@@ -57,7 +57,7 @@ class ReadContext:
     is_quantity_default: bool = False  # description.quantity is the region's target, not an option
     is_pulled: bool = False  # a record that does not fit the site table can then wait for another
     max_start: float = np.inf  # a row that starts later counts as future, even if it is past
-    lane_history: LaneHistory | None = None  # of a pulled source; each input updates it
+    lane_history: LaneHistory | None = None  # of earlier inputs; each input updates it
 
     def get_future_limit(self) -> float:
         return min(self.now, self.max_start)

@@ -198,6 +198,10 @@ class Source(SourceDescription, frozen=True, kw_only=True):
     mapping: FeedMapping | None = None
     pull: PullSettings | None = None
 
+    def has_all_lanes(self) -> bool:
+        """Return whether the lanes of a detector are those that its inputs name."""
+        return (self.mapping or self).lane_count == ALL_LANES
+
 
 class _SavedDescriptions(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     format_version: int = SOURCE_VERSION

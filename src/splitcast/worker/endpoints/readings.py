@@ -1,5 +1,6 @@
 """POST /v1/readings."""
 
+from contextlib import suppress
 from functools import partial
 from http import HTTPStatus
 from time import time
@@ -7,26 +8,31 @@ from time import time
 import orjson
 import xxhash
 
-from splitcast.errors import InputError
+from splitcast.errors import InputError, SplitcastError
 from splitcast.http.endpoint import Endpoint
 from splitcast.http.responses import HttpError, encode_response
 from splitcast.ingest.request import ReadingsQuery, parse_readings_request
 from splitcast.ingest.samples.report import ParsedReadings
 from splitcast.ingest.samples.source import find_options
 from splitcast.ingest.service import create_submission
+from splitcast.ingest.stored_lanes import StoredLanes
 from splitcast.schema.readings_post import IngestReply, Readings
+from splitcast.settings.site_configuration import SiteConfiguration
 from splitcast.storage.readings.posts import RequestKey
 from splitcast.worker.endpoints.call import Call
 
 
 def post_readings(call: Call) -> bytes:
     key = _compute_request_key(call)
-    readings = _parse_request(call)
-    service = call.backend.reading_service
+    service, configuration = call.backend.reading_service, call.backend.post_configuration
+    lanes = StoredLanes(configuration)
+    readings = _parse_request(call, configuration, lanes)
     if readings.dry_run:
         result = service.preview_post(readings, key)
     else:
         result = service.store_post(create_submission(readings), key, call.request.arrival_time)
+        with suppress(SplitcastError, OSError):  # the post is durable, and the next one saves them
+            service.save_lane_history(lanes)
     if result.is_conflict:
         raise HttpError(
             HTTPStatus.CONFLICT,
@@ -45,12 +51,15 @@ def post_readings(call: Call) -> bytes:
     return encode_response(orjson.dumps(reply))
 
 
-def _parse_request(call: Call) -> ParsedReadings:
+def _parse_request(
+    call: Call, configuration: SiteConfiguration, lanes: StoredLanes
+) -> ParsedReadings:
     content_type = call.request.headers.get(b"content-type", b"").decode("latin-1")
-    parameters, configuration = call.get_parameters(), call.backend.post_configuration
+    parameters = call.get_parameters()
+    load_lane_history = partial(call.backend.reading_service.load_lane_history, lanes)
     try:
         return parse_readings_request(
-            call.open_body(), content_type, parameters, configuration, time()
+            call.open_body(), content_type, parameters, configuration, time(), load_lane_history
         )
     except InputError as error:
         is_dry_run = parameters.get("dry_run", "").lower() in ("true", "1")
