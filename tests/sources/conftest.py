@@ -15,6 +15,7 @@ from splitcast.sources import (
     held_documents,
     http_source,
     mqtt_source,
+    mqtt_subscription,
     table_refresh,
 )
 from splitcast.sources.messages import SourceTask
@@ -121,6 +122,12 @@ def delays(monkeypatch):
     monkeypatch.setattr(mqtt_source, "IDLE_POLL_S", 0.05)
     monkeypatch.setattr(table_refresh, "FETCH_WAIT_S", 30)
     return recorded
+
+
+@pytest.fixture
+def small_window(monkeypatch):
+    """That of Mosquitto for MQTT 3.1.1, so that its queue overflows after 1,020 messages."""
+    monkeypatch.setattr(mqtt_subscription, "RECEIVE_MAXIMUM", 20)
 
 
 @pytest.fixture

@@ -199,6 +199,7 @@ def test_redelivered_and_retained_messages_replace_no_correction(site, tmp_path,
 
 
 @needs_mosquitto
+@pytest.mark.usefixtures("small_window")
 @pytest.mark.parametrize("last_rows", [[], [{"id": "a", "t": START, "n": 9}], "<broken"])
 def test_burst_is_acknowledged_unparsed_and_shares_writes(site, tmp_path, monkeypatch, last_rows):
     monkeypatch.setattr(mqtt_source, "BATCH_DURATION_S", 0.2)

@@ -10,7 +10,8 @@ from splitcast.sources.messages import SourceTask
 from splitcast.sources.polls import Poll
 
 IDENTITY_NAME = "session"
-RECEIPTS_PREFIX, RECEIPTS_DOCUMENT_COUNT = "receipts/", 64
+RECEIVE_MAXIMUM = 20_000  # of unacknowledged messages; 30 s of the largest site's 30 s feed
+RECEIPTS_PREFIX, MAX_RECEIPTS_DOCUMENT_COUNT = "receipts/", 1024
 QUEUE_PREFIX, MAX_QUEUE_BYTES = "queued/", 32_000_000
 MAX_SLICE_MESSAGE_COUNT, MAX_SLICE_BYTES = 2000, 1_000_000
 
@@ -58,17 +59,18 @@ class _Receipt(NamedTuple):
 class Receipts:
     """Identifies the newest messages if the broker sends them again, for a lost acknowledgment.
 
-    Each poll replaces the oldest of their documents.
+    Each poll adds a document, and deletes those that the newest RECEIVE_MAXIMUM do not need.
     """
 
     def __init__(self, documents: dict[str, bytes]) -> None:
         saved = sorted(
-            (msgpack.decode(content, type=list[_Receipt]), int(name.removeprefix(RECEIPTS_PREFIX)))
+            (msgpack.decode(content, type=list[_Receipt]), name)
             for name, content in documents.items()
             if name.startswith(RECEIPTS_PREFIX)
         )
         self._receipts = {item.packet_id: item for items, _ in saved for item in items}
-        self._index = saved[-1][1] if saved else 0
+        self._documents = deque((name, len(items)) for items, name in saved)
+        self._count = sum(count for _, count in self._documents)
 
     def find_source_time(self, message: Message) -> int | None:
         receipt = self._receipts.get(message.packet_id)
@@ -81,10 +83,20 @@ class Receipts:
             for message in messages
             if message.packet_id and message.is_new
         ]
-        if receipts:
-            self._receipts |= {item.packet_id: item for item in receipts}
-            self._index = (self._index + 1) % RECEIPTS_DOCUMENT_COUNT
-            poll.documents[f"{RECEIPTS_PREFIX}{self._index}"] = msgpack.encode(receipts)
+        if not receipts:
+            return
+        self._receipts |= {item.packet_id: item for item in receipts}
+        name, documents = f"{RECEIPTS_PREFIX}{receipts[0].source_time}", self._documents
+        poll.documents[name] = msgpack.encode(receipts)
+        while documents and (
+            len(documents) >= MAX_RECEIPTS_DOCUMENT_COUNT
+            or self._count - documents[0][1] >= RECEIVE_MAXIMUM
+        ):
+            oldest_name, count = documents.popleft()
+            poll.deleted_names.append(oldest_name)
+            self._count -= count
+        documents.append((name, len(receipts)))
+        self._count += len(receipts)
 
 
 class MessageQueue:

@@ -33,6 +33,7 @@ MAX_BATCH_MESSAGE_COUNT, MAX_BATCH_BYTES = 1000, 250_000
 MIN_BURST_MESSAGE_COUNT = 10  # in a batch; a broker may send no more until they are acknowledged
 MAX_QUEUE_DELAY_S = 1.0  # after which queued messages are stored, although more keep arriving
 MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.5, 30.0
+MAX_UNREACHABLE_DELAY_S = 2.0  # a broker that restarts without the session keeps no message for it
 REPORT_DURATION_S = 900  # of an unreadable message
 BEHIND_AFTER_S = 30.0
 RESUMPTION_DURATION_S = 30.0  # after a connection, in which retained messages may yet arrive
@@ -83,11 +84,15 @@ class MqttPuller:
                         self._resumption_end_time = time.monotonic() + RESUMPTION_DURATION_S
                     self._drops.reset_sequence()
                     subscription.subscribe_topic()
+                    if subscription.is_new_session and self._saved_identity and self._identity:
+                        self._drops.record_lost_session()
                     while True:
                         yield from map(self._complete_poll, self._iterate_batch(subscription))
             except SourceError as error:
+                is_unreachable = error.code == "source_unreachable"
+                max_delay_s = MAX_UNREACHABLE_DELAY_S if is_unreachable else MAX_RETRY_DELAY_S
                 was_stable = time.monotonic() - start_time > MAX_RETRY_DELAY_S
-                delay_s = MIN_RETRY_DELAY_S if was_stable else min(2 * delay_s, MAX_RETRY_DELAY_S)
+                delay_s = MIN_RETRY_DELAY_S if was_stable else min(2 * delay_s, max_delay_s)
                 while self._queue:
                     yield from map(self._complete_poll, self._iterate_queued_polls())
                 yield from map(self._complete_poll, self._held.iterate_retries())
@@ -98,6 +103,8 @@ class MqttPuller:
     def _iterate_batch(self, subscription: Subscription) -> Polls:
         self._table.refresh_table()
         yield from self._held.iterate_retries()
+        if subscription.request_withheld_messages():
+            self._drops.resume_sequence()
         subscription.check_connection()
         packets = self._receive_batch(subscription)
         batch_digests = set[int]()

@@ -1,24 +1,33 @@
-"""One connection to an MQTT broker. A thread runs it, so that slow parsing misses no keepalive."""
+"""The connection to an MQTT broker. A thread runs it, so that slow parsing misses no keepalive."""
 
 import secrets
 import socket
 import threading
+import time
 from collections import deque
 from typing import Any
 from urllib.parse import urlsplit
 
 from paho.mqtt import client as mqtt
-from paho.mqtt.enums import CallbackAPIVersion
+from paho.mqtt.enums import CallbackAPIVersion, MQTTProtocolVersion
+from paho.mqtt.packettypes import PacketTypes
+from paho.mqtt.properties import Properties
 from paho.mqtt.reasoncodes import ReasonCode
+from paho.mqtt.subscribeoptions import SubscribeOptions
 
 from splitcast.ingest.samples.pull_settings import PullSettings
 from splitcast.sources.credentials import Credentials
-from splitcast.sources.mqtt_records import SessionIdentity
+from splitcast.sources.mqtt_drops import WithholdingDetector
+from splitcast.sources.mqtt_records import RECEIVE_MAXIMUM, SessionIdentity
 from splitcast.sources.polls import SourceError
 
 DEFAULT_PORTS = {"mqtt": 1883, "mqtts": 8883}
 KEEPALIVE_S = 60
 CLOSE_TIMEOUT_S = 2.0
+VERSION_TIMEOUT_S = 10.0  # for the answer to a CONNECT of MQTT 5, which an old broker may ignore
+ACKNOWLEDGMENT_DELAY_S = 0.1  # in which a broker reads the acknowledgments of a batch
+NO_SESSION_EXPIRY = 0xFFFF_FFFF
+LOGIN_REFUSALS = ("Bad user name or password", "Not authorized")
 MAX_QUEUED_BYTES = 128_000_000  # a broker limits only the messages of QoS 1 and 2
 MESSAGE_OVERHEAD_BYTES = 2000
 
@@ -27,7 +36,8 @@ class Subscription:
     """The session is persistent, and all replicas of a site use the same client id.
 
     So the broker keeps the messages of QoS 1 and 2 during a restart or a failover, and sends the
-    unacknowledged ones again.
+    unacknowledged ones again. With MQTT 5 it sends up to RECEIVE_MAXIMUM before the first is
+    acknowledged, so its own queue stays empty while a write stalls.
     """
 
     def __init__(self, settings: PullSettings, identity: SessionIdentity | None) -> None:
@@ -36,51 +46,53 @@ class Subscription:
             [x for x in identity.topics if x != settings.get_topic()] if identity else []
         )
         self._settings, self._address = settings, urlsplit(settings.mqtt or "")
+        self._identity, self._protocol = identity, MQTTProtocolVersion.MQTTv5
         self._condition = threading.Condition()  # for the fields below
+        self._client: mqtt.Client | None = None  # the callbacks of any other one are ignored
+        self._thread: threading.Thread | None = None
         self._messages: deque[mqtt.MQTTMessage] = deque()
         self._queued_bytes, self._is_closed = 0, False
         self._reason_codes: list[ReasonCode] = []  # of the connection, then of the subscription
-        self._thread: threading.Thread | None = None
-        self._client = client = mqtt.Client(
-            CallbackAPIVersion.VERSION2,
-            identity.client_id if identity else f"splitcast{secrets.token_hex(7)}",
-            clean_session=identity is None,
-            reconnect_on_failure=False,
-            manual_ack=True,
-        )
-        client.on_message = lambda _, __, message: self._add_message(message)
-        client.on_connect = lambda _, __, ___, code, ____: self._add_reason_codes([code])
-        client.on_subscribe = lambda _, __, ___, codes, ____: self._add_reason_codes(codes)
-        client.on_socket_open = lambda _, __, connection: _disable_nagle(connection)
-        client.on_disconnect = lambda *_: self._mark_closed()
+        self._withholding = WithholdingDetector()
+        self.is_new_session = False  # the broker had none for the client id
 
     def subscribe_topic(self) -> None:
-        settings, address, client = self._settings, self._address, self._client
-        credentials = Credentials(settings)
-        if settings.username:
-            client.username_pw_set(settings.username, credentials.password or None)
-        if address.scheme == "mqtts":
-            client.tls_set_context(credentials.create_tls_context())
-        try:
-            port = address.port or DEFAULT_PORTS[address.scheme]
-            client.connect(address.hostname or "", port, KEEPALIVE_S)
-            client.subscribe(settings.get_topic(), qos=1)
-            if self._former_topics:
-                client.unsubscribe(self._former_topics)
-        except OSError as error:
-            message = f"cannot connect to {address.hostname!r}: {error}"
-            raise SourceError("source_unreachable", message) from None
-        except ValueError as error:
-            raise SourceError("source_failed", f"the topic or host is invalid: {error}") from None
-        client.loop_start()
-        self._thread = client._thread  # it ends without a callback if paho raises an exception
+        """Use MQTT 5, or MQTT 3.1.1 if the broker does not accept that."""
+        self._connect_client(SubscribeOptions.RETAIN_SEND_ON_SUBSCRIBE)
         with self._condition:
-            if not self._condition.wait_for(
-                lambda: len(self._reason_codes) > 1 or self._messages or self._is_closed,
-                settings.timeout,
-            ):
-                message = f"the broker did not answer within {settings.timeout:g} s"
-                raise SourceError("source_timeout", message)
+            timeout_s = min(self._settings.timeout, VERSION_TIMEOUT_S)
+            self._condition.wait_for(lambda: self._reason_codes or self._is_closed, timeout_s)
+            code = self._reason_codes[0] if self._reason_codes else None
+        if code is None or (code.is_failure and str(code) not in LOGIN_REFUSALS):
+            self.close()
+            self._protocol = MQTTProtocolVersion.MQTTv311
+            self._connect_client(SubscribeOptions.RETAIN_SEND_ON_SUBSCRIBE)
+        self._wait_for_subscription()
+
+    def request_withheld_messages(self) -> bool:
+        """Connect again if the broker may have withheld messages, and return whether it did.
+
+        Call it when all messages that were taken are acknowledged. The new connection replaces
+        the old one at the broker, which would apply its limit for offline clients in between.
+        """
+        with self._condition:
+            if not self._withholding.may_have_withheld() or self._needs_connection():
+                return False
+        client, thread, deadline = self._client, self._thread, time.monotonic() + CLOSE_TIMEOUT_S
+        assert client
+        while client.want_write() and time.monotonic() < deadline:
+            time.sleep(ACKNOWLEDGMENT_DELAY_S / 10)
+        time.sleep(ACKNOWLEDGMENT_DELAY_S)
+        with self._condition:
+            if self._needs_connection():
+                return False
+            self._client = None
+        try:
+            self._connect_client(SubscribeOptions.RETAIN_SEND_IF_NEW_SUB)
+            self._wait_for_subscription()
+        finally:
+            _disconnect_client(client, thread)
+        return True
 
     def check_connection(self) -> None:
         """Raise SourceError if the connection has ended, and its messages have been taken."""
@@ -93,7 +105,9 @@ class Subscription:
 
     def take_message(self, timeout_s: float) -> mqtt.MQTTMessage | None:
         with self._condition:
-            self._condition.wait_for(lambda: self._messages or self._is_closed, timeout_s)
+            self._condition.wait_for(
+                lambda: self._messages or self._is_closed or self._withholding.has_gap, timeout_s
+            )
             if not self._messages:
                 return None
             message = self._messages.popleft()
@@ -103,33 +117,119 @@ class Subscription:
 
     def acknowledge_messages(self, messages: list[mqtt.MQTTMessage]) -> None:
         """Call it in the order of arrival."""
+        assert self._client
         for message in messages:
             self._client.ack(message.mid, message.qos)
 
     def close(self) -> None:
-        self._mark_closed()
-        self._client.disconnect()
-        if self._thread:
-            self._thread.join(CLOSE_TIMEOUT_S)
+        with self._condition:
+            client, self._client = self._client, None
+            self._condition.notify_all()
+        if client:
+            _disconnect_client(client, self._thread)
 
-    def _add_message(self, message: mqtt.MQTTMessage) -> None:
+    def _needs_connection(self) -> bool:
+        """Whether it has yet to acknowledge a message, or its end is yet to be reported."""
+        return self._is_closed or any(message.qos for message in self._messages)
+
+    def _connect_client(self, retain_handling: int) -> None:
+        settings, address, client = self._settings, self._address, self._create_client()
+        with self._condition:
+            self._client, self._thread, self._is_closed = client, None, False
+            self._reason_codes, self._withholding = [], WithholdingDetector()
+        try:
+            host, port = address.hostname or "", address.port or DEFAULT_PORTS[address.scheme]
+            if self._protocol == MQTTProtocolVersion.MQTTv5:
+                is_clean, properties = self._identity is None, self._create_properties()
+                client.connect(host, port, KEEPALIVE_S, clean_start=is_clean, properties=properties)
+                options = SubscribeOptions(qos=1, retainHandling=retain_handling)
+                client.subscribe(settings.get_topic(), options=options)
+            else:
+                client.connect(host, port, KEEPALIVE_S)
+                client.subscribe(settings.get_topic(), qos=1)
+            if self._former_topics:
+                client.unsubscribe(self._former_topics)
+        except OSError as error:
+            message = f"cannot connect to {address.hostname!r}: {error}"
+            raise SourceError("source_unreachable", message) from None
+        except ValueError as error:
+            raise SourceError("source_failed", f"the topic or host is invalid: {error}") from None
+        client.loop_start()
+        self._thread = client._thread  # it ends without a callback if paho raises an exception
+
+    def _create_client(self) -> mqtt.Client:
+        identity, is_version_5 = self._identity, self._protocol == MQTTProtocolVersion.MQTTv5
+        client = mqtt.Client(
+            CallbackAPIVersion.VERSION2,
+            identity.client_id if identity else f"splitcast{secrets.token_hex(7)}",
+            clean_session=None if is_version_5 else identity is None,
+            protocol=self._protocol,
+            reconnect_on_failure=False,
+            manual_ack=True,
+        )
+        client.on_message = lambda sender, _, message: self._add_message(sender, message)
+        client.on_connect = lambda sender, _, flags, code, __: self._add_codes(
+            sender, [code], not (flags.session_present or code.is_failure)
+        )
+        client.on_subscribe = lambda sender, _, __, codes, ___: self._add_codes(sender, codes)
+        client.on_socket_open = lambda _, __, connection: _disable_nagle(connection)
+        client.on_disconnect = lambda sender, *_: self._mark_closed(sender)
+        credentials = Credentials(self._settings)
+        if self._settings.username:
+            client.username_pw_set(self._settings.username, credentials.password or None)
+        if self._address.scheme == "mqtts":
+            client.tls_set_context(credentials.create_tls_context())
+        return client
+
+    def _create_properties(self) -> Properties:
+        properties = Properties(PacketTypes.CONNECT)
+        if self._identity:
+            properties.SessionExpiryInterval = NO_SESSION_EXPIRY
+            properties.ReceiveMaximum = RECEIVE_MAXIMUM
+        return properties
+
+    def _wait_for_subscription(self) -> None:
+        timeout_s = self._settings.timeout
+        with self._condition:
+            if not self._condition.wait_for(
+                lambda: len(self._reason_codes) > 1 or self._messages or self._is_closed, timeout_s
+            ):
+                message = f"the broker did not answer within {timeout_s:g} s"
+                raise SourceError("source_timeout", message)
+
+    def _add_message(self, sender: mqtt.Client, message: mqtt.MQTTMessage) -> None:
         with self._condition:
             self._condition.wait_for(
-                lambda: self._queued_bytes < MAX_QUEUED_BYTES or self._is_closed
+                lambda: self._queued_bytes < MAX_QUEUED_BYTES or sender is not self._client
             )
-            self._messages.append(message)
-            self._queued_bytes += len(message.payload) + MESSAGE_OVERHEAD_BYTES
+            if sender is not self._client:
+                return
+            if message.qos and self._identity and self._protocol == MQTTProtocolVersion.MQTTv5:
+                self._withholding.observe_packet_id(message.mid)
+            # After a gap, the next connection brings the messages of QoS 1 in their order.
+            if not (message.qos and self._withholding.has_gap):
+                self._messages.append(message)
+                self._queued_bytes += len(message.payload) + MESSAGE_OVERHEAD_BYTES
             self._condition.notify_all()
 
-    def _add_reason_codes(self, codes: list[ReasonCode]) -> None:
+    def _add_codes(
+        self, sender: mqtt.Client, codes: list[ReasonCode], is_new_session: bool = False
+    ) -> None:
         with self._condition:
-            self._reason_codes += codes
+            self._reason_codes += codes if sender is self._client else []
+            self.is_new_session |= is_new_session
             self._condition.notify_all()
 
-    def _mark_closed(self) -> None:
+    def _mark_closed(self, sender: mqtt.Client) -> None:
         with self._condition:
-            self._is_closed = True
+            self._is_closed |= sender is self._client
             self._condition.notify_all()
+
+
+def _disconnect_client(client: mqtt.Client, thread: threading.Thread | None) -> None:
+    client.disconnect()
+    if thread:
+        thread.join(CLOSE_TIMEOUT_S)
 
 
 def _disable_nagle(connection: Any) -> None:
