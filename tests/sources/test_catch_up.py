@@ -109,6 +109,57 @@ def test_gap_is_not_closed_by_a_limited_reply_or_an_error_page(site, wall_clock,
     assert site.get_flows() == list_flows()
 
 
+def fill_limited_gap(site, wall_clock, select_rows, query="&until={{now:unix}}", hour_count=30):
+    """Return the poll that shows the outcome, and the number of missing readings.
+
+    `select_rows` may return an HTTP status instead of rows.
+    """
+
+    def answer_request(request):
+        times = {name: int(text) for name, text in get_query(request).items()}
+        start, end = -(-max(times["since"], START) // 60) * 60, times.get("until", wall_clock.now)
+        rows = select_rows([(time, name) for time in range(start, end, 60) for name in "ab"])
+        if isinstance(rows, int):
+            return format_reply(status=rows)
+        return format_reply("t,id,n\n" + "".join(f"{time},{name},1\n" for time, name in rows))
+
+    wall_clock.now = START + 300
+    with run_feed_server(answer_request) as feed:
+        url = feed.url + "/?since={{since:unix}}" + query
+        site.start_source(create_mapping(format="csv", records="@"), url=url)
+        site.run_poll()
+        wall_clock.now += 3600 * hour_count
+        first_poll = site.run_poll()
+        for _ in range(120):
+            poll = site.run_poll()
+    assert not site.service.read_saved_source("feed").state.progress.gaps
+    return poll if query else first_poll, 2 * (5 + 60 * hour_count) - len(site.get_flows())
+
+
+@pytest.mark.parametrize("status", [400, 504])
+def test_window_shrinks_at_a_feed_that_fails_for_long_ranges(site, wall_clock, status):
+    poll, missing_count = fill_limited_gap(
+        site, wall_clock, lambda rows: status if len(rows) > 720 else rows
+    )
+    assert (poll.errors, missing_count) == ([], 0)
+
+
+@pytest.mark.parametrize("hour_count", [6, 12])
+@pytest.mark.parametrize(
+    "order", [lambda x: -x[0], lambda x: x[::-1], lambda x: (x[1], -x[0])], ids=range(3)
+)
+def test_gap_is_filled_in_any_order_of_a_limited_reply(site, wall_clock, order, hour_count):
+    poll, missing_count = fill_limited_gap(
+        site, wall_clock, lambda rows: sorted(rows, key=order)[:500], hour_count=hour_count
+    )
+    assert (poll.errors, missing_count) == ([], 0)
+
+
+def test_rows_that_no_request_can_select_are_reported(site, wall_clock):
+    poll, _ = fill_limited_gap(site, wall_clock, lambda rows: rows[-200:], "", 2)
+    assert list_codes(poll) == ["source_dropped"]
+
+
 def test_since_that_is_added_later_follows_the_newest_reading(site, feed, wall_clock):
     site.start_source(create_mapping(), url=f"{feed.url}/?since={START}&offset=0")
     site.run_poll()

@@ -155,6 +155,8 @@ def _build_source(options: dict[str, Any], directory: Path) -> Source:
     placeholders = pull.list_placeholders() if pull else set()
     if placeholders & {"page", "offset"} and not mapping:
         raise InputError("{{page}} and {{offset}} need --mapping, which finds an empty page")
+    if description.has_filtered_pages():
+        raise InputError(source.FILTERED_PAGES_MESSAGE)
     if "page_token" in placeholders and not (mapping and mapping.next_page):
         raise InputError("{{page_token}} needs a mapping with next_page")
     return description

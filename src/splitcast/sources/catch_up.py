@@ -18,9 +18,11 @@ from msgspec.structs import replace
 from splitcast.ingest.samples.timestamps import format_timestamp
 from splitcast.schema.time_grid import DAY_S, HOUR_S
 from splitcast.sources.documents import DocumentReader
+from splitcast.sources.held_documents import DROP_REPORT_DURATION_S
 from splitcast.sources.http_client import MAX_MEMORY_BYTES, Download
 from splitcast.sources.http_pages import MAX_PAGE_COUNT, REPLY, PageFetcher
 from splitcast.sources.polls import Poll, SourceClock, SourceError
+from splitcast.sources.row_limit import RowLimit
 from splitcast.storage.readings.operations import SourceProgress
 
 PIECE_DURATION_S = 1.0  # of the requests whose pages are stored together
@@ -47,6 +49,9 @@ class CatchUp:
         self._error: SourceError | None = None
         # By window: the monotonic time of its first empty body, and the progress's timestamp then
         self._empty_windows: dict[tuple[int, int], tuple[float, int]] = {}
+        self._row_limit = RowLimit(reader.settings.overlap, self._interval_s)
+        self._is_verifying = False  # the gaps only check a live reply, and none has failed
+        self._loss: tuple[float, SourceError] | None = None  # with the end of its report
 
     def close(self) -> None:
         if self._pieces:
@@ -61,13 +66,23 @@ class CatchUp:
         since = timestamp - self._reader.settings.overlap
         return int(since // self._interval_s * self._interval_s)
 
-    def record_live_poll(self, poll: Poll, start: int) -> None:
-        """`poll` has all readings from `start`. A gap remains if that is after the position."""
+    def record_live_poll(self, poll: Poll, start: int, has_pages: bool) -> None:
+        """`poll` has requested all from `start`. A gap remains if that is after the position."""
         progress, position = self.progress, self.get_position()
-        if 0 < position < start:
-            progress = replace(progress, gaps=(*progress.gaps, (position, start)))
-        elif not position and poll.find_newest_timestamp():
-            progress = replace(progress, first_timestamp=start)
+        oldest, newest = poll.find_oldest_timestamp(), poll.find_newest_timestamp()
+        may_be_limited = self._row_limit.observe_count(poll.count_rows()) and self._has_upper_bound
+        may_be_limited &= not (has_pages or self._row_limit.is_undivided(newest - start))
+        # The feed had a reading at the position, so a reply without it lacks its oldest rows.
+        is_cut = self.compute_since(start) < position == progress.timestamp
+        is_cut &= oldest > position + self._interval_s
+        if not position:
+            progress = replace(progress, first_timestamp=start) if newest else progress
+        elif position < start or (self._has_upper_bound and (may_be_limited or is_cut)):
+            self._is_verifying = position >= start and not is_cut and not progress.gaps
+            end = newest if may_be_limited else max(start, oldest * is_cut)
+            progress = replace(progress, gaps=(*progress.gaps, (position, end)))
+        elif is_cut:
+            self._report_loss(position, oldest)
         self._save_progress(poll, progress)
 
     def get_retry_time(self) -> float | None:
@@ -85,20 +100,27 @@ class CatchUp:
         return Poll(has_backlog=True)
 
     def list_errors(self) -> list[SourceError]:
-        if not (gaps := self.progress.gaps):
-            return []
+        errors = [self._loss[1]] if self._loss and time.monotonic() < self._loss[0] else []
+        if not (gaps := self.progress.gaps) or self._is_verifying:
+            return errors
         start, end = min(x[0] for x in gaps), max(x[1] for x in gaps)
         span = f"from {format_timestamp(start)} to {format_timestamp(end)}"
         message = f"readings {span} are yet to be fetched"
-        return [SourceError("source_behind", message), *filter(None, [self._error])]
+        return [*errors, SourceError("source_behind", message), *filter(None, [self._error])]
+
+    def _report_loss(self, start: int, end: int) -> None:
+        span = f"between {format_timestamp(start)} and {format_timestamp(end)}"
+        message = f"the feed's reply lacks the readings {span}; if it limits its rows, use pages"
+        error = SourceError("source_dropped", message + " or {{now}}")
+        self._loss = time.monotonic() + DROP_REPORT_DURATION_S, error
 
     def _iterate_window(self, gap: tuple[int, int]) -> Generator[Poll, None, None]:
         # A feed may refuse a {{now}} in the past, so every other attempt then has the present.
         is_bounded = self._has_upper_bound and not self._was_window_refused
         start, end = max(gap[0], gap[1] - self._window_s) if is_bounded else gap[0], gap[1]
         remaining = [(gap[0], start)] * (gap[0] < start)
-        piece_count, start_time, failed = 0, time.monotonic(), []
-        newest = 0
+        piece_count, start_time, last = 0, time.monotonic(), []
+        oldest, newest, row_count = end, 0, 0
         try:
             since, until = self.compute_since(start), end if is_bounded else 0
             with closing(PageFetcher(self._reader, since, until, must_be_complete=True)) as fetcher:
@@ -109,19 +131,36 @@ class CatchUp:
                     if poll.find_newest_timestamp() > end + self._reader.settings.overlap + HOUR_S:
                         self._has_upper_bound &= not is_bounded  # {{now}} has another purpose
                     piece_count, newest = piece_count + 1, max(newest, poll.find_newest_timestamp())
+                    oldest = min(oldest, poll.find_oldest_timestamp() or oldest)
+                    row_count += poll.count_rows()
                     self._save_progress(poll, self.progress)
                     yield poll
+            is_tie = row_count == self._row_limit.max_count
+            is_short = self._row_limit.is_undivided(end - start) or fetcher.request_count > 1
+            may_be_limited = (
+                self._row_limit.observe_count(row_count) and is_bounded and not is_short
+            )
+            is_quick = piece_count == 1 and time.monotonic() - start_time < PIECE_DURATION_S
+            # A limit may count other records than these rows, so a missing end is requested too.
+            rest = [(newest, end)] * (start < newest < end - self._interval_s)
+            if is_bounded and start + self._interval_s < oldest < end - self._interval_s:
+                rest.append((start, oldest))
             if fetcher.is_end_uncertain and not self._confirm_empty_body(start, end, fetcher):
-                failed = [(start, end)]
-            elif start < newest < end - self._interval_s:  # the feed may limit the rows of a reply
-                remaining.insert(0, (newest, end))
-            elif piece_count == 1 and time.monotonic() - start_time < PIECE_DURATION_S:
+                rest, last = [], [(start, end)]
+            elif may_be_limited:
+                last = self._row_limit.divide_window(start, end)
+                # A later reply with more rows, or with fewer, shows that one of the two is whole.
+                factor = 0.5 if is_tie else 2 if is_quick and end - start <= DAY_S // 2 else 0.9
+                self._window_s = max(int(factor * (end - start)), self._interval_s)
+            elif is_quick and not rest:
                 self._window_s = max(min(2 * self._window_s, DAY_S), self._window_s)
+            remaining = rest + remaining
             self._error, self._retry_delay_s = None, MIN_RETRY_DELAY_S
         except SourceError as error:
-            self._observe_failure(error, is_bounded)
-            failed = [(start, end)]  # it goes last, so that it holds up no other window
-        poll, gaps = Poll(has_backlog=True), (*remaining, *self.progress.gaps[1:], *failed)
+            self._observe_failure(error, is_bounded, end - start)
+            last = [(start, end)]  # so that it holds up no other window
+        others = self._row_limit.remove_whole_windows(self.progress.gaps[1:])
+        poll, gaps = Poll(has_backlog=True), (*remaining, *others, *last)
         self._save_progress(poll, replace(self.progress, gaps=gaps))
         if not gaps:
             self._empty_windows.clear()
@@ -143,13 +182,13 @@ class CatchUp:
         )
         return False
 
-    def _observe_failure(self, error: SourceError, is_bounded: bool) -> None:
-        self._error = error
+    def _observe_failure(self, error: SourceError, is_bounded: bool, duration_s: int) -> None:
+        self._error, self._is_verifying = error, False
         self._was_window_refused = (
             is_bounded and error.code == "source_refused" and not error.retry_after_s
         )
-        if is_bounded and error.code in ("source_too_large", "source_timeout"):
-            self._window_s = max(self._window_s // 2, self._interval_s)
+        if is_bounded and not error.retry_after_s:  # a feed may answer a long range in any way
+            self._window_s = max(duration_s // 2, self._interval_s)
         self._retry_time = time.monotonic() + max(self._retry_delay_s, error.retry_after_s)
         self._retry_delay_s = min(2 * self._retry_delay_s, MAX_RETRY_DELAY_S)
 

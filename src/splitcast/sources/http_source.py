@@ -8,6 +8,7 @@ import time
 from contextlib import ExitStack, closing
 from typing import IO
 
+from splitcast.ingest.samples.source import FILTERED_PAGES_MESSAGE
 from splitcast.sources.catch_up import CatchUp
 from splitcast.sources.documents import DocumentReader
 from splitcast.sources.held_documents import HeldDocuments
@@ -93,8 +94,9 @@ class UrlPuller:
         if pages:
             self._validator_expiry_time = time.monotonic() + max(MAX_VALIDATOR_AGE_S, 10 * every_s)
         if self._has_history:
-            may_lack_pages = fetcher.is_end_uncertain and fetcher.request_count > 1
-            self._catch_up.record_live_poll(poll, now if may_lack_pages else start)
+            has_pages = fetcher.request_count > 1
+            start = now if has_pages and fetcher.is_end_uncertain else start
+            self._catch_up.record_live_poll(poll, start, has_pages)
         self._error, self._retry_delay_s, self._skips_backlog = None, MIN_RETRY_DELAY_S, False
         if content and wait and wait.valid_time <= fetcher.server_time:
             self._held.hold_document(poll, wait, content)
@@ -133,6 +135,8 @@ class UrlPuller:
             *self._held.list_errors(),
             *self._catch_up.list_errors(),
         ]
+        if self._reader.task.source.has_filtered_pages():  # an earlier release has saved it
+            poll.errors.append(SourceError("source_malformed", FILTERED_PAGES_MESSAGE))
         poll.errors += filter(None, [self._error])
         poll.idle_s = max(self._due_time - time.monotonic(), 0)
         return poll

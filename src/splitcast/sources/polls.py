@@ -36,7 +36,7 @@ REMEDIES: dict[str, str] = {
     "source_truncated": "if it persists, tell the publisher; the site keeps trying",
     "source_too_large": "request fewer records or larger pages, or raise --max-megabytes",
     "source_waiting": WAIT_REMEDY,
-    "source_dropped": f"{WAIT_REMEDY}, or enlarge the MQTT broker's queue",
+    "source_dropped": f"{WAIT_REMEDY}, or give the MQTT broker persistence and a larger queue",
     "source_behind": "if it persists, request fewer records, or have them sent in larger documents",
 }
 
@@ -72,6 +72,9 @@ class Poll:
         timestamps = [entry.last_timestamp for result in self.results for entry in result.blocks]
         timestamps += [x.block.timestamps.item(-1) for item in self.results for x in item.parts]
         return max(timestamps, default=0)
+
+    def count_rows(self) -> int:
+        return sum(x.accepted_count + sum(x.rejection_counts.values()) for x in self.results)
 
     def find_oldest_timestamp(self) -> int:
         """Return 0 without readings."""

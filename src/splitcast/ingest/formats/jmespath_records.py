@@ -68,7 +68,7 @@ class JmespathReader:
         self._interpreter = visitor.TreeInterpreter(options)
         texts = list_texts(mapping.records)
         self._record_paths = [self._compile_path("records", text) for text in texts]
-        self.names, self.has_filter = frozenset[str](), "?" in texts[0]
+        self.names, self.has_filter = frozenset[str](), mapping.has_filter()
         self.has_record_list: bool | None = None
         if mapping.period_index and "_index" in mapping.period_index:
             text = texts[max(len(texts) - 1 - mapping.period_index.count("_parent"), 0)]

@@ -32,7 +32,7 @@ class XPathReader:
         self._context = context
         self._document_values: dict[str, object] = {}  # of absolute paths, within one block
         first, *others = self._record_texts = list_texts(mapping.records)
-        self.names, self.has_filter = frozenset[str](), "[" in first
+        self.names, self.has_filter = frozenset[str](), mapping.has_filter()
         self.has_record_list: bool | None = None
         match = STREAMED_PATH_PATTERN.fullmatch(first)
         self._keeps_siblings = bool(

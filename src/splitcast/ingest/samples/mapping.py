@@ -96,6 +96,10 @@ class FeedMapping(
         names: tuple[Quantity, ...] = ("flow", "speed", "occupancy")
         return {name: item for name in names if (item := getattr(self, name))}
 
+    def has_filter(self) -> bool:
+        """Return whether the first expression of `records` may omit all records of a page."""
+        return ("[" if self.format == "xml" else "?") in list_texts(self.records)[0]
+
     def count_value_lanes(self) -> int:
         """Return the number of lanes or classes that one record has."""
         return max(len(list_texts(item.value)) for item in self.get_quantities().values())

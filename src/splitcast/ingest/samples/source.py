@@ -39,6 +39,10 @@ MAPPING_OPTIONS = frozenset(
 )
 NAME_PATTERN = re.compile(r"[A-Za-z0-9_-]{1,64}")
 LANE_COUNT_PATTERN = re.compile(rf"[1-9][0-9]{{0,5}}|{ALL_LANES}")
+FILTERED_PAGES_MESSAGE = (
+    "{{page}} and {{offset}} end at a page without records, so the mapping's first records "
+    "expression must have no filter; move the condition to where, or set next_page"
+)
 
 DateOrder = Literal["dmy", "mdy", "ymd"]
 
@@ -197,6 +201,12 @@ class Source(SourceDescription, frozen=True, kw_only=True):
 
     mapping: FeedMapping | None = None
     pull: PullSettings | None = None
+
+    def has_filtered_pages(self) -> bool:
+        """Return whether a page that only lacks matching records would end the pages."""
+        mapping, placeholders = self.mapping, self.pull.list_placeholders() if self.pull else set()
+        is_counted = bool(placeholders & {"page", "offset"})
+        return bool(is_counted and mapping and mapping.has_filter() and not mapping.next_page)
 
     def has_all_lanes(self) -> bool:
         """Return whether the lanes of a detector are those that its inputs name."""
