@@ -25,6 +25,7 @@ from splitcast.ingest.samples.samples import LITERAL_TEXTS, REJECTED, Message, c
 from splitcast.ingest.samples.source import MAX_PERIOD_S, format_option
 from splitcast.ingest.samples.timestamps import ZONE_SEPARATOR, join_date_and_time, parse_period
 from splitcast.ingest.tables.layout import Layout
+from splitcast.ingest.tables.meridiem import MISMATCH_MESSAGE, append_meridiem, changes_hour
 from splitcast.ingest.tables.notes import NoteRows, Notes
 from splitcast.ingest.tables.quality import Quality, QualityColumn, classify_quality
 from splitcast.ingest.tables.time_columns import CLOCK_PATTERN, NUMBER_PATTERN
@@ -292,7 +293,7 @@ class _TableReader:
             dates = dates or tile_column([time.stated_date], row_count)
             clocks = tile_column(layout.column_times, row_count)
             return combine_columns(dates.repeat_cells(self._width), clocks, join)
-        times = clocks = join_columns(batch, time.times, "{}:{:0>2}".format)
+        times = clocks = self._get_clock_cells(batch)
         if dates:
             if SPREADSHEET_DAY_END in clocks.texts and any(map(CLOCK_PATTERN.match, clocks.texts)):
                 texts = ["24:00" if text == SPREADSHEET_DAY_END else text for text in clocks.texts]
@@ -306,6 +307,19 @@ class _TableReader:
         elif time.period is not None:
             self._set_periods(batch.columns[time.period].map_texts(self._parse_period, np.int32))
         return times.repeat_cells(self._width)
+
+    def _get_clock_cells(self, batch: CellBatch) -> Column:
+        time = self._layout.time
+        clocks = join_columns(batch, time.times, "{}:{:0>2}".format)
+        if time.applies_meridiem:
+            clocks = combine_columns(clocks, batch.columns[time.meridiems[0]], append_meridiem)
+        for index in time.meridiems:
+            changes = combine_columns(
+                clocks, batch.columns[index], lambda x, y: str(int(changes_hour(x, y)))
+            )
+            is_changed = changes.map_texts("1".__eq__, np.bool_)
+            self._reject_rows(is_changed, MISMATCH_MESSAGE, "invalid_timestamp")
+        return clocks
 
     def _set_periods(self, periods: NDArray[np.int32]) -> None:
         self._samples["period_s"] = periods.repeat(self._width)

@@ -1,0 +1,47 @@
+"""A column that holds AM or PM for the time of day in another one."""
+
+import re
+
+from splitcast.ingest.samples.source import format_option
+from splitcast.ingest.tables.columns import Header
+
+CELL_PATTERN = re.compile(r"(?i)([ap])\.? ?m\.?")
+NAME_PATTERN = re.compile(r"(?i)|a\.?m[\W_]*(or[\W_])?p\.?m\.?|meridi[ae][mn]")
+HOUR_PATTERN = re.compile(r"(?<![\d:])(\d\d?):\d\d|^(\d\d?)(?:[.h]?\d\d)?$")
+PLAIN_CLOCK_PATTERN = re.compile(r"([^:]* )?\d\d?:\d\d(:\d\d)?")
+COMPLETE_CLOCK_PATTERN = re.compile(r"(?i).*([ap]m|\dz|\+\d\d:?\d\d)")
+MISMATCH_MESSAGE = (
+    "AM or PM in another column contradicts this time; write it in the time's own cell, or set "
+    f"{format_option('ignore_columns')} if the time has 24 hours"
+)
+
+
+def find_meridiem_columns(header: Header, time_indexes: list[int]) -> list[int]:
+    indexes = header.list_available() - header.ignored_indexes - {*time_indexes}
+    rows = header.rows[:5]
+    return [
+        index
+        for index in sorted(indexes)
+        if 2 * sum(bool(CELL_PATTERN.fullmatch(row[index])) for row in rows) > len(rows)
+        and not any(row[index] in header.known_ids for row in rows)
+        and index not in header.match_role("detector")
+    ]
+
+
+def is_meridiem_name(label: str) -> bool:
+    """Under another name, such as "Peak", the cell may describe a time of 24 hours."""
+    return bool(NAME_PATTERN.fullmatch(label))
+
+
+def changes_hour(clock: str, cell: str) -> bool:
+    """Return whether `clock` is another time with the AM or PM in `cell` than without."""
+    meridiem, match = CELL_PATTERN.fullmatch(cell), HOUR_PATTERN.search(clock[:100])
+    if not (meridiem and match) or COMPLETE_CLOCK_PATTERN.fullmatch(clock[:100]):
+        return False
+    hour = int(match[1] or match[2])
+    return 0 < hour < 12 if meridiem[1] in "pP" else hour == 12
+
+
+def append_meridiem(clock: str, cell: str) -> str:
+    is_changed = changes_hour(clock, cell) and PLAIN_CLOCK_PATTERN.fullmatch(clock[:100])
+    return f"{clock} {cell[0].upper()}M" if is_changed else clock
