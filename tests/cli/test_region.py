@@ -183,6 +183,12 @@ def test_workers_exit_with_a_killed_parent():
         wait_until(lambda: all(map(has_exited, workers)))
 
 
+def test_import_option_without_readings_is_refused():
+    options = f"{REGION} --topology . --time-zone UTC --speed-unit mph"
+    result = CliRunner().invoke(create_region, options)
+    assert (result.exit_code, "region.toml" in result.output, REGION.exists()) == (2, True, False)
+
+
 def test_neither_time_zone_nor_speed_unit_is_assumed():
     Path("speeds.csv").write_text("timestamp,detector_id,flow,speed\n1700000100,a1,5,62\n")
     result = CliRunner().invoke(create_region, f"{REGION} --topology .")

@@ -35,6 +35,7 @@ from splitcast.cluster.provisioning import (
 )
 from splitcast.errors import InputError
 from splitcast.ingest.files import read_readings_file
+from splitcast.ingest.samples.source import Source
 from splitcast.region.detector_details import write_detector_details
 from splitcast.region.manifest import Manifest
 from splitcast.region.manifest_file import write_manifest
@@ -49,6 +50,11 @@ from splitcast.simulation.topology import generate_topology
 MISSING_TIME_ZONE_MESSAGE = (
     "pass --time-zone, such as Europe/Amsterdam: "
     "traffic follows local time, so in another zone forecasts are an hour off after a clock change"
+)
+UNUSED_OPTIONS_MESSAGE = (
+    "import options, such as --speed-unit, describe only the file of --readings; for a feed use "
+    "`splitcast site source`, and for the unit of stored speeds use --unit with --target speed, "
+    "or else speed_unit in each site's region.toml"
 )
 REPLICA_COUNT = click.IntRange(1, 32)
 PARAMETER_OPTIONS = (
@@ -126,6 +132,8 @@ def create_region(directory: Path, **options: Any) -> None:
     if (options["sites"] is None) == (options["topology"] is None):
         raise click.UsageError("pass exactly one of --sites and --topology")
     description = pop_description(options)
+    if description != Source() and not options["readings"]:
+        raise click.UsageError(UNUSED_OPTIONS_MESSAGE)
     deployment = Deployment(
         hosts=tuple(host.strip() for host in options["hosts"].split(",")),
         base_port=options["base_port"],

@@ -58,7 +58,7 @@ class DirectoryIndex:
             message = f"cannot list {self._directory}: {error.strerror}"
             raise SourceError("source_unreachable", message) from None
         self.min_period_s = (time.monotonic() - start_time) / MAX_SCAN_SHARE
-        self._files, self.error = {}, None
+        self._files, self.error, changed_names = {}, None, []
         for name, inode in entries:
             known = previous.get(name)
             if known and known[0] == inode and not (is_full or name in self._settling):
@@ -66,7 +66,9 @@ class DirectoryIndex:
             elif file := self._read_status(name):
                 self._files[name] = inode, file
                 if not known or known[1] != file:
-                    self._settling[name] = time.monotonic()
+                    changed_names.append(name)
+        # They settle together, so that the puller can order all files that it finds at its start.
+        self._settling |= dict.fromkeys(changed_names, time.monotonic())
         if is_full:
             self._full_scan_time = start_time + (time.monotonic() - start_time) / MAX_SCAN_SHARE
         removed = [

@@ -19,6 +19,7 @@ from splitcast.sources.directory_index import (
 )
 from splitcast.sources.documents import DocumentReader
 from splitcast.sources.held_documents import MAX_DOCUMENT_BYTES
+from splitcast.sources.option_changes import OptionChanges
 from splitcast.sources.polls import Poll, Polls, SourceError
 from splitcast.sources.table_refresh import TableRefresher
 from splitcast.sources.waiting_files import WaitingFiles
@@ -48,7 +49,8 @@ class DirectoryPuller:
         self._reader, self._table = reader, TableRefresher(reader, is_dry_run)
         self._directory = Path(reader.settings.directory or "")
         self._index = DirectoryIndex(self._directory)
-        self._stored_time = saved.state.source_time  # until the first files have been queued
+        self._options = OptionChanges(reader.task.source, saved)
+        self._stored_time = self._options.stored_time  # until the first files have been queued
         self._queue: list[tuple[_Priority, int, int, FileVersion]] = []  # a heap
         self._scan_count, self._caught_up_time = 0, time.monotonic()
         self._read_duration_s = WRITE_DURATION_S  # of the last readable file
@@ -119,6 +121,7 @@ class DirectoryPuller:
                 order = (_Priority.LIVE, -self._scan_count) if is_live else (_Priority.BACKLOG, 0)
                 heapq.heappush(self._queue, (*order, source_time, file))
         if files:
+            self._options.observe_files(min(map(self._index.source_times.__getitem__, files)))
             self._stored_time = 0
 
     def _queue_retries(self) -> None:
@@ -157,6 +160,7 @@ class DirectoryPuller:
     def _read_file(self, file: FileVersion) -> Poll:
         source_time, name = self._index.source_times[file], format_file_name(file.name)
         poll = Poll(source_time=source_time, records_repetitions=True, has_backlog=True)
+        self._options.adjust_poll(poll)
         is_retry = file in self._released_files
         self._forget_file(file)
         reader, start_cpu_s, is_padded = self._reader, time.process_time(), False
