@@ -160,6 +160,25 @@ def test_rows_that_no_request_can_select_are_reported(site, wall_clock):
     assert list_codes(poll) == ["source_dropped"]
 
 
+def test_error_in_the_usual_envelope_does_not_close_a_gap(site, wall_clock):
+    def answer_request(request):
+        since, until = map(int, get_query(request).values())
+        rows = [{"id": "a", "t": time, "n": 1} for time in range(max(since, START), until, 60)]
+        if failures and (until < wall_clock.now or len(failures) == 3):
+            return failures.pop()
+        return format_reply(json.dumps({"code": 0, "rows": rows}))
+
+    wall_clock.now, failures = START + 300, []
+    with run_feed_server(answer_request) as feed:
+        url = feed.url + "/?since={{since:unix}}&until={{now:unix}}"
+        site.start_source(create_mapping(), url=url, overlap=300)
+        site.run_poll()
+        wall_clock.now += 60 * OUTAGE_MINUTE_COUNT
+        failures += [format_reply('{"code": 500, "rows": null}')] * 2 + [format_reply(status=503)]
+        site.run_polls(lambda poll: not poll.errors)
+    assert site.get_flows() == list_flows()
+
+
 def test_since_that_is_added_later_follows_the_newest_reading(site, feed, wall_clock):
     site.start_source(create_mapping(), url=f"{feed.url}/?since={START}&offset=0")
     site.run_poll()

@@ -29,7 +29,7 @@ PIECE_DURATION_S = 1.0  # of the requests whose pages are stored together
 MAX_PIECE_BYTES = 16_000_000  # unless one page is larger
 MAX_REPLY_PAGE_COUNT = 1_000_000
 MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 2.0, 600.0
-# An empty body may be an error, so it ends a window only if it still comes after this time.
+# A body without a list of records may be an error, so it ends a window only after this time.
 EMPTY_BODY_DURATION_S, EMPTY_BODY_RETRY_DELAY_S = 600.0, 60.0
 
 
@@ -175,7 +175,7 @@ class CatchUp:
             return False
         if now - first[0] >= EMPTY_BODY_DURATION_S and timestamp > first[1]:
             if fetcher.request_count > 1:
-                self._reader.end_page = b"", now
+                self._reader.end_page = fetcher.end_text, now
             return True
         self._retry_time = now + min(
             max(now - first[0], MIN_RETRY_DELAY_S), EMPTY_BODY_RETRY_DELAY_S

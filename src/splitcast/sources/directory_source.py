@@ -6,6 +6,7 @@ import time
 from collections import defaultdict
 from contextlib import suppress
 from enum import IntEnum
+from functools import partial
 from pathlib import Path
 
 from splitcast.ingest.samples.report import ParsedReadings
@@ -165,7 +166,12 @@ class DirectoryPuller:
         self._forget_file(file)
         reader, start_cpu_s, is_padded = self._reader, time.process_time(), False
         try:
-            results, is_padded = self._parse_without_padding(file)
+            parse, write_time = partial(self._parse_file, file), file.get_write_time(time.time())
+            if is_retry:  # its first read has shown that its zeros are no padding
+                results = parse(math.inf, math.inf)
+            else:
+                is_old = write_time < self._start_time
+                results, is_padded = reader.padding.parse_input(parse, write_time, is_old)
             if self._is_current(file):  # otherwise a later scan finds the new version
                 poll.results = results
                 self._read_duration_s = WRITE_DURATION_S + time.process_time() - start_cpu_s
@@ -183,27 +189,13 @@ class DirectoryPuller:
         poll.errors = self._list_errors()
         return poll
 
-    def _parse_without_padding(self, file: FileVersion) -> tuple[list[ParsedReadings], bool]:
-        """Omit the zeros that filled the rest of `file`, if it was written before this process.
-
-        Also return whether it has such zeros, and no other row in the future.
-        """
-        if (write_time := file.get_write_time(time.time())) >= self._start_time:
-            return self._parse_file(file), False
-        results = self._parse_file(file, write_time)
-        if not any("future" in item.rejection_counts for item in results):
-            return results, False
-        (result,) = results
-        max_start = result.findings.future_rows.find_padding_start(result.accepted_count > 0)
-        if max_start != write_time:
-            results = self._parse_file(file, max_start)
-        return results, max_start <= time.time()
-
-    def _parse_file(self, file: FileVersion, max_start: float = math.inf) -> list[ParsedReadings]:
+    def _parse_file(
+        self, file: FileVersion, max_start: float, max_end: float
+    ) -> list[ParsedReadings]:
         source_time, name = self._index.source_times[file], format_file_name(file.name)
         with (self._directory / file.name).open("rb") as stream:
             document, _ = self._reader.open_document(stream, name)
-            return self._reader.parse_documents([document], name, source_time, max_start)
+            return self._reader.parse_documents([document], name, source_time, max_start, max_end)
 
     def _is_current(self, file: FileVersion) -> bool:
         return identify_file(file.name, (self._directory / file.name).stat()) == file

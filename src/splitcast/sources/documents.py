@@ -27,6 +27,7 @@ from splitcast.ingest.samples.report import ParsedReadings
 from splitcast.ingest.samples.source import find_options
 from splitcast.ingest.samples.timestamps import format_timestamp
 from splitcast.sources.messages import SourceTask
+from splitcast.sources.padding import Padding
 from splitcast.sources.polls import ORDINARY_CAUSES, SourceError
 from splitcast.sources.saved_lanes import SavedLanes
 from splitcast.sources.site_tables import KnownSites
@@ -83,6 +84,7 @@ class DocumentReader:
         self.task, self.settings = task, task.source.pull
         self.max_size = self.settings.max_megabytes * 1_000_000
         self.sites, self.lanes = KnownSites(documents), SavedLanes(task, documents)
+        self.padding = Padding(documents, task.configuration.manifest.parameters.interval_s)
         self.needs_table = False  # set by a record that does not fit the table
         self.page_names: set[str] = set()  # the names of the pages that were no error pages
         # The text of the last page that has ended a reply's pages, and its monotonic time
@@ -165,14 +167,16 @@ class DocumentReader:
         name: str,
         source_time: int | None = None,
         max_start: float = math.inf,
+        max_end: float = math.inf,
     ) -> list[ParsedReadings]:
         """With a mapping, `pages` are one input. `source_time` is that of a site table in them.
 
-        A row that starts after the Unix time `max_start` counts as future.
+        A row that starts after the Unix time `max_start`, or ends after `max_end`, is future.
         """
         if self.has_mapping:
+            parser = self._create_parser(pages[0], max_start, max_end)
             with _name_errors(name):
-                return [self._create_parser(pages[0], max_start).parse_pages(pages, name)]
+                return [parser.parse_pages(pages, name)]
         if len(pages) > 1 and self.task.source.lane_column:
             raise _build_lane_column_error(name)
         results = []
@@ -183,7 +187,7 @@ class DocumentReader:
             if table:
                 self.sites.merge_table(table, source_time)
             if not is_only_table:
-                parser = self._create_parser(stream, max_start)
+                parser = self._create_parser(stream, max_start, max_end)
                 parser.site_table = self.sites.table | table if table else self.sites.table
                 with _name_errors(name):
                     results.append(parser.parse_stream(stream, name))
@@ -241,19 +245,19 @@ class DocumentReader:
             count, reader.next_page, names, has_record_list, is_empty, is_data, is_blank
         )
 
-    def _create_parser(self, stream: IO[bytes], max_start: float = math.inf) -> ReadingsParser:
+    def _create_parser(
+        self, stream: IO[bytes], max_start: float = math.inf, max_end: float = math.inf
+    ) -> ReadingsParser:
         """A workbook cannot be posted, so it is read like a file."""
         is_workbook = _peek_signature(stream) in WORKBOOK_SIGNATURES
-        return self._create_limited_parser(None if is_workbook else MAX_CELL_COUNT, max_start)
+        parser = self._create_limited_parser(None if is_workbook else MAX_CELL_COUNT)
+        parser.context = replace(parser.context, max_start=max_start, max_end=max_end)
+        return parser
 
-    def _create_limited_parser(
-        self, max_cell_count: int | None, max_start: float = math.inf
-    ) -> ReadingsParser:
+    def _create_limited_parser(self, max_cell_count: int | None) -> ReadingsParser:
         source, configuration = self.task.source, self.task.configuration
         parser = create_site_parser(source, configuration, time.time(), max_cell_count)
-        parser.context = replace(
-            parser.context, is_pulled=True, max_start=max_start, lane_history=self.lanes.history
-        )
+        parser.context = replace(parser.context, is_pulled=True, lane_history=self.lanes.history)
         parser.has_store = True
         return parser
 

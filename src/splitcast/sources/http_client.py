@@ -64,10 +64,10 @@ class Download(NamedTuple):
         }
         return Validators(self.response.url, conditions) if conditions and self.is_framed else None
 
-    def get_server_time(self) -> float:
-        """Return the Unix time of the Date header, or 0."""
+    def get_header_time(self, name: str) -> float:
+        """Return the Unix time of the header `name`, or 0."""
         with suppress(ValueError, OverflowError):
-            return parsedate_to_datetime(self.response.headers.get("Date", "")).timestamp()
+            return parsedate_to_datetime(self.response.headers.get(name, "")).timestamp()
         return 0
 
     def find_next_link(self) -> str:

@@ -67,7 +67,9 @@ class PageFetcher:
         self._empty_page_count, self._is_page_promised = 0, False
         self._last_record_count = self._max_record_count = 0  # of the earlier pages
         self.request_count, self.server_time = 0, 0.0
-        self.is_end_uncertain = False  # the last page is an empty body, which may be an error
+        self.age_s = 0.0  # of the last page's content, if the server states it
+        self.is_end_uncertain = False  # the last page has no list of records, and may be an error
+        self.end_text: bytes | None = None  # of such a page
         self._has_end_text = False  # the last page is no document
         self._deadline = 0.0  # of the current page, by time.perf_counter
         self.validators: Validators | None = None  # after `fetch_all_pages`
@@ -121,7 +123,9 @@ class PageFetcher:
         except OSError as error:
             message = f"cannot buffer {self._name} in TMPDIR: {error.strerror}"
             raise SourceError("source_failed", message) from None
-        self.server_time = download.get_server_time() if download else 0
+        self.server_time = download.get_header_time("Date") if download else 0
+        modification_time = download.get_header_time("Last-Modified") if download else 0
+        self.age_s = max(self.server_time - modification_time, 0) if modification_time else 0
         self._url = self._find_next_url(download) if download else None
         return None if self._has_end_text else download
 
@@ -186,8 +190,10 @@ class PageFetcher:
         ):
             # JSON that has announced this page must give it a list, or at least nothing else.
             is_list_expected = self._is_page_promised and summary.has_record_list is False
-            is_ordinary = self.request_count > 1 and reader.end_page[0] == b""
-            self.is_end_uncertain = summary.is_blank and self._must_be_complete and not is_ordinary
+            self.end_text = _read_text_without_numbers(download)
+            is_ordinary = self.request_count > 1 and reader.end_page[0] == self.end_text
+            lacks_list = summary.is_blank or summary.has_record_list is False
+            self.is_end_uncertain = lacks_list and self._must_be_complete and not is_ordinary
             if not summary.names <= (set() if is_list_expected else reader.page_names):
                 if self._is_end_text(download, previous_count):
                     self._has_end_text = True

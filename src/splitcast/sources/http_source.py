@@ -6,8 +6,10 @@ import math
 import shutil
 import time
 from contextlib import ExitStack, closing
+from functools import partial
 from typing import IO
 
+from splitcast.ingest.samples.report import ParsedReadings
 from splitcast.ingest.samples.source import FILTERED_PAGES_MESSAGE
 from splitcast.sources.catch_up import CatchUp
 from splitcast.sources.documents import DocumentReader
@@ -85,11 +87,12 @@ class UrlPuller:
                 content = (
                     None if self._has_history else _read_early_reply(pages, fetcher.server_time)
                 )
-                poll.results = reader.parse_documents(pages, REPLY) if pages else []
+                poll.results, is_padded = self._parse_pages(pages, now - fetcher.age_s)
         except SourceError as error:
             self._observe_failure(error, now - position)
             return poll
         wait = reader.find_wait(poll.results)
+        wait = wait.omit_future_rows() if wait and is_padded else wait
         self._validators = None if wait and wait.has_future_rows() else fetcher.validators
         if pages:
             self._validator_expiry_time = time.monotonic() + max(MAX_VALIDATOR_AGE_S, 10 * every_s)
@@ -102,6 +105,16 @@ class UrlPuller:
             self._held.hold_document(poll, wait, content)
             return poll
         return self._hold_records(poll)
+
+    def _parse_pages(
+        self, pages: list[IO[bytes]], write_time: float
+    ) -> tuple[list[ParsedReadings], bool]:
+        """Also return whether the only page has padding, which stays that until it is replaced."""
+        reader = self._reader
+        if len(pages) != 1:
+            return reader.parse_documents(pages, REPLY) if pages else [], False
+        parse = partial(reader.parse_documents, pages, REPLY, None)
+        return reader.padding.parse_input(parse, write_time)
 
     def _observe_failure(self, error: SourceError, backlog_s: int) -> None:
         """The backlog may be the cause, so the next poll leaves it to the catch-up."""

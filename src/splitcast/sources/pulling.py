@@ -32,6 +32,7 @@ def iterate_polls(task: SourceTask, saved: SavedSource, is_dry_run: bool = False
         for poll in polls:
             poll.documents |= reader.sites.collect_unsaved_documents()
             poll.documents |= reader.lanes.collect_unsaved_documents()
+            poll.documents |= reader.padding.collect_unsaved_documents()
             yield poll
 
 

@@ -27,14 +27,16 @@ TIME_PATTERN = re.compile(r"\d:\d\d|\d{10}")
 
 def read_csv(stream: IO[bytes], context: ReadContext) -> SampleSet:
     source, encoding = context.source, context.description.encoding or "UTF-8"
+    text = io.TextIOWrapper(stream, encoding=encoding, newline="")
     try:
-        with io.TextIOWrapper(stream, encoding=encoding, newline="") as text:
-            return read_text(text, context)
+        return read_text(text, context)
     except UnicodeError as error:
         raise InputError(
             f"{source} is not {encoding} text; set {format_option('encoding')}, such as cp1252 "
             "or utf-16"
         ) from error
+    finally:
+        text.detach()  # the caller may read the stream again
 
 
 def read_text(

@@ -57,6 +57,7 @@ class ReadContext:
     is_quantity_default: bool = False  # description.quantity is the region's target, not an option
     is_pulled: bool = False  # a record that does not fit the site table can then wait for another
     max_start: float = np.inf  # a row that starts later counts as future, even if it is past
+    max_end: float = np.inf  # as does one that ends later
     lane_history: LaneHistory | None = None  # of earlier inputs; each input updates it
 
     def get_future_limit(self) -> float:
@@ -234,8 +235,11 @@ class SampleSet:
             yield window
 
     def reject_future(self, samples: Samples, starts: NDArray[np.int64], subject: str) -> Samples:
-        limit = self.context.get_future_limit()
-        if not np.count_nonzero(is_future := starts > limit):
+        limit, max_end = self.context.get_future_limit(), self.context.max_end
+        is_future = starts > limit
+        if max_end < np.inf:
+            is_future |= samples["timestamp"] + samples["period_s"] > max_end
+        if not np.count_nonzero(is_future):
             return samples
         is_counted = is_future & (samples["period_s"] != REJECTED) & has_value(samples)
         self.findings.future_rows.add_rows(samples[is_counted], starts[is_counted], limit)
