@@ -49,7 +49,7 @@ that had been deleted stayed deleted, at the single site also after a restore.
 
 ## Limits
 
-These are the limits of 0.7.0. [source-state.md](source-state.md) ends the second and the third.
+These are the limits of 0.7.0. [source-state.md](source-state.md) ends the second and the third, and [KJ11](bugs/bug-kj11-url-is-not-polled-while-writes-fail.md) narrows the last.
 
 - The record doubles the disk space of pulled readings, and each write replaces one [segment](bugs/feeds-review.md#the-record-of-pulled-values) of it.
 - The source time of a URL or a message is the trainer's clock. After a failover to a clock that is behind by t seconds, a revision of a value under t seconds old waits for the next changed document.

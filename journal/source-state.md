@@ -51,7 +51,11 @@ An error text and an end text, padding and a measured zero, or an old and a new 
 | An empty body for a gap | A few attempts | An outage of a minute outlasts them. |
 | | Attempts for 10 minutes in which live readings arrive (chosen) | A feed that answers empty windows that way reports `source_behind` for that long. |
 | An omitted lane | Require it for ever | A removed lane would end its detector's readings. |
-| | Require it for an hour of readings (chosen) | Posts have no source whose state could keep it. |
+| | Require it for an hour of readings (chosen) | Posts and imports share a record for each mapping or lane column. In the worker's memory, it would differ between replicas. |
+| Zeros just ahead | Store them only if the source has sent traffic that early | It loses the zeros of a feed whose clock gets ahead at night. |
+| | Omit them if an earlier input has padded the same times (chosen) | One saved number. A feed that never pads is not affected. |
+| A stale padded reply | The time at which its content was first seen | An empty road does not change the content, so its zeros would be lost at the table's end. |
+| | `Last-Modified`, relative to `Date` (chosen) | Each server of static files sends it. |
 | A retained message | The last digest of each topic | A later message that is not retained replaces that digest, and the retained one then looks new. |
 | | The digests of the last 100,000 messages (chosen) | A message is new only if its readings are later than all that were forgotten. |
 

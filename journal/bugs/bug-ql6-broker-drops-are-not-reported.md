@@ -6,7 +6,7 @@ Found by the independent tester `feeds`, a model, with the script of PS21 on a b
 
 **Cause.** The site acknowledges no message while it writes readings, which took 0.2 to 1 s at 20,000 detectors in a run without a loss. At 667 messages per second, Mosquitto's default queue of 1,000 is full after 1.5 s. The promise excludes a full queue, but `source_behind` needs a backlog of 30 s, so nothing showed the loss.
 
-**Fix.** Mosquitto uses a packet id for each dropped message too. `DropDetector` reports `source_dropped` if ids are skipped after 500 consecutive ones. The docs state a size for the queue. The loss itself remains: an earlier acknowledgment would lose messages in a crash, and MQTT 3.1.1 cannot ask for a larger window.
+**Fix.** Mosquitto uses a packet id for each dropped message too. `DropDetector` reports `source_dropped` if ids are skipped after 500 consecutive ones. The docs state a size for the queue. The loss itself was then fixed as [PS29](bug-ps29-stalled-write-overflows-broker.md), with MQTT 5.
 
 **Cost.** One call per message, which was not measured. A broker that assigns ids only when it sends, or a queue of under 500 messages at a new connection, shows no drop. The report needs a later message.
 

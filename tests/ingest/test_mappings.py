@@ -49,6 +49,22 @@ def get_values(parsed):
     return list_values(parsed.blocks.load_blocks())
 
 
+@pytest.mark.parametrize(
+    "time",
+    ["2024-03-14T08:00:59.999Z", f"{START + 59}700", START + 59.5, "2024-03-14 09:00:59,9+01"],
+)
+def test_fraction_of_the_last_second_stays_within_its_period(time):
+    parsed = parse_document([{"id": "a", "t": time, "n": 3}], time_position="within")
+    assert get_values(parsed) == {(START, "a", "flow"): 3}
+
+
+@pytest.mark.parametrize(("clock", "hour"), [("08:00 PM", 20), ("20:00 PM", 20), ("12:00 AM", 0)])
+def test_meridiem_applies_beside_the_directive_for_24_hours(clock, hour):
+    rows = [{"id": "a", "t": f"2024-03-14 {clock}", "n": 3}]
+    parsed = parse_document(rows, time_format="%Y-%m-%d %H:%M %p", time_zone="UTC")
+    assert get_values(parsed) == {(START + 3600 * (hour - 8), "a", "flow"): 3}
+
+
 def test_every_example_has_a_case():
     assert {path.stem for path in MAPPING_DIRECTORY.iterdir()} == CASES.keys()
 

@@ -60,6 +60,13 @@ def test_zeros_that_had_ended_at_the_upload_are_stored(site, publish_table, peri
         assert site.get_flows() == {(0, "a"): 5 * part_count} | zeros
 
 
+def test_end_times_that_had_passed_at_the_upload_are_stored(site, publish_table):
+    text = format_hour([1, 5, 6]).replace("timestamp", "end_time")
+    for elapsed_s in (125, 130):
+        publish_table(elapsed_s, text)
+    assert site.get_flows() == {(-1, "a"): 1, (0, "a"): 5, (1, "a"): 6}
+
+
 def test_running_count_of_a_padded_table_is_stored(site, publish_table):
     publish_table(90, format_hour([5, 2]))
     publish_table(150, format_hour([5, 4, 1]))

@@ -3,7 +3,7 @@
 import base64
 import ssl
 from pathlib import Path
-from urllib.parse import quote, unquote
+from urllib.parse import quote, unquote, unquote_plus
 
 from splitcast.ingest.samples.pull_settings import PullSettings
 from splitcast.sources.polls import SourceError
@@ -23,7 +23,9 @@ class Credentials:
         return base64.b64encode(f"{self._settings.username}:{self.password}".encode()).decode()
 
     def contains_secret(self, url: str) -> bool:
-        texts = url, unquote(url), unquote(unquote(url))
+        texts = {url}
+        for _ in range(2):  # the URL may be a parameter of another one
+            texts |= {decode(text) for text in texts for decode in (unquote, unquote_plus)}
         return any(secret in text for secret in self._list_spellings() for text in texts)
 
     def redact_text(self, text: str) -> str:

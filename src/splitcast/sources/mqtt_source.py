@@ -4,7 +4,7 @@ import io
 import time
 from collections.abc import Iterator
 from contextlib import closing
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import groupby
 
 from msgspec import msgpack
@@ -23,7 +23,8 @@ from splitcast.sources.mqtt_records import (
     find_session_identity,
 )
 from splitcast.sources.mqtt_subscription import Subscription
-from splitcast.sources.polls import Poll, Polls, SourceClock, SourceError
+from splitcast.sources.mqtt_unreadable import UnreadableMessages
+from splitcast.sources.polls import ORDINARY_CAUSES, Poll, Polls, SourceClock, SourceError
 from splitcast.sources.table_refresh import TableRefresher
 from splitcast.storage.readings.pulled import UNORDERED
 from splitcast.storage.readings.source_state import SavedSource
@@ -46,6 +47,7 @@ class _Group:
     messages: list[Message]
     results: list[ParsedReadings]
     wait: Wait | None = None
+    unreadable: list[Message] = field(default_factory=list)  # other options may read these
 
     def list_periods(self) -> set[int]:
         return {period_s for result in self.results for period_s in result.list_periods()}
@@ -56,6 +58,7 @@ class MqttPuller:
         self._reader, self._is_dry_run = reader, is_dry_run
         self._table = TableRefresher(reader, is_dry_run)
         self._held = HeldDocuments(reader, saved.documents)
+        self._unreadable = UnreadableMessages(reader, saved.documents)
         self._clock = SourceClock(saved.state.source_time)
         self._receipts, self._queue = Receipts(saved.documents), MessageQueue(saved.documents)
         self._identity = None if is_dry_run else find_session_identity(reader.task, saved.documents)
@@ -103,6 +106,7 @@ class MqttPuller:
     def _iterate_batch(self, subscription: Subscription) -> Polls:
         self._table.refresh_table()
         yield from self._held.iterate_retries()
+        yield from self._unreadable.iterate_retries()
         if subscription.request_withheld_messages():
             self._drops.resume_sequence()
         subscription.check_connection()
@@ -141,7 +145,7 @@ class MqttPuller:
 
     def _receive_batch(self, subscription: Subscription) -> list[MQTTMessage]:
         """Return the messages that arrive together, so that they share one write."""
-        is_busy = self._queue or self._held.has_due_entry()
+        is_busy = self._queue or self._held.has_due_entry() or self._unreadable.has_due_message()
         packet = subscription.take_message(BATCH_DURATION_S if is_busy else IDLE_POLL_S)
         packets, size, deadline = [], 0, time.monotonic() + BATCH_DURATION_S
         while packet:
@@ -194,6 +198,7 @@ class MqttPuller:
                 if is_mergeable and periods is not None and len(periods | own_periods) < 2:
                     groups[-1].messages += group.messages
                     groups[-1].results += group.results
+                    groups[-1].unreadable += group.unreadable
                     periods |= own_periods
                 else:
                     groups.append(group)
@@ -220,14 +225,19 @@ class MqttPuller:
                 yield _Group(messages, [result])
                 return
         for message in messages:
-            name, results = f"a message on {message.topic!r:.100}", []
+            name, results, is_unreadable = f"a message on {message.topic!r:.100}", [], False
             try:
                 if message.payload:
                     document, _ = reader.open_document(io.BytesIO(message.payload), name)
                     results = reader.parse_documents([document], name)
             except SourceError as error:
-                self._failure = time.monotonic() + REPORT_DURATION_S, error
-            yield _Group([message], results, reader.find_wait(results))
+                self._failure, is_unreadable = (time.monotonic() + REPORT_DURATION_S, error), True
+            wait = reader.find_wait(results)
+            causes = {cause for item in results for cause in item.rejection_counts}
+            is_unreadable |= bool(causes - ORDINARY_CAUSES - {"future"}) and not (
+                wait or any(item.accepted_count for item in results)
+            )
+            yield _Group([message], results, wait, [message] * is_unreadable)
 
     def _create_poll(self, group: _Group) -> Poll:
         last = group.messages[-1]
@@ -235,6 +245,8 @@ class MqttPuller:
         poll.has_backlog = not (group.results or self._failure)
         if group.wait:
             self._held.hold_document(poll, group.wait, last.payload)
+        for message in group.unreadable:
+            self._unreadable.save_message(poll, message)
         # No held or retained message may replace a value that a later message has repeated.
         is_resuming = last.is_new and time.monotonic() < self._resumption_end_time
         poll.records_repetitions = bool(self._held) or is_resuming

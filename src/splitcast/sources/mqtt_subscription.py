@@ -182,7 +182,7 @@ class Subscription:
         return client
 
     def _create_properties(self) -> Properties:
-        properties = Properties(PacketTypes.CONNECT)
+        properties = Properties(PacketTypes.CONNECT)  # type: ignore[no-untyped-call]
         if self._identity:
             properties.SessionExpiryInterval = NO_SESSION_EXPIRY
             properties.ReceiveMaximum = RECEIVE_MAXIMUM

@@ -4,9 +4,7 @@ Another time zone, for example, moves a file's rows to readings that a later fil
 So each change of the options raises the source times of all files above the earlier ones.
 """
 
-import xxhash
 from msgspec import Struct, msgpack
-from msgspec.structs import replace
 
 from splitcast.ingest.samples.source import Source
 from splitcast.sources.polls import Poll
@@ -24,7 +22,7 @@ class _Generation(Struct, frozen=True, array_like=True):
 
 class OptionChanges:
     def __init__(self, source: Source, saved: SavedSource) -> None:
-        self._digest = xxhash.xxh3_64_hexdigest(msgpack.encode(replace(source, pull=None)))
+        self._digest = source.compute_digest()
         # Each has a name of its own, so that a restore adds a backup's later one.
         names = [name for name in saved.documents if name.startswith(NAME_PREFIX)]
         self._saved = (

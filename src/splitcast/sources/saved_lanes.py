@@ -4,9 +4,6 @@ import math
 import time
 
 import numpy as np
-import xxhash
-from msgspec import msgpack
-from msgspec.structs import replace
 
 from splitcast.ingest.samples.lane_history import LaneHistory
 from splitcast.sources.messages import SourceTask
@@ -23,7 +20,7 @@ class SavedLanes:
         self._detector_ids = configuration.manifest.sites[configuration.site_id].detectors
         self.history = LaneHistory(len(self._detector_ids)) if source.has_all_lanes() else None
         # Another mapping may select other lanes.
-        self._digest = xxhash.xxh3_64_hexdigest(msgpack.encode(replace(source, pull=None)))
+        self._digest = source.compute_digest()
         if self.history and (content := documents.get(DOCUMENT_NAME)):
             self.history.decode_entries(content, self._digest, self._detector_ids)
         self._saved_entries = self.history.entries.copy() if self.history else None

@@ -11,6 +11,7 @@ from splitcast.ingest.samples.timestamps import PASS_SEPARATOR, TimeParser
 ABBREVIATION_PATTERN = re.compile(r"\b[A-Z]{3,5}\b")
 LITERAL_UTC_PATTERN = re.compile(r"(%[HMSfTXR]\s?Z|UTC|GMT)$")  # as in %H:%M:%SZ
 EXCESS_DIGITS_PATTERN = re.compile(r"(?<=\.\d{6})\d+")  # %f reads at most microseconds
+FRACTION_PATTERN = re.compile(r"(?:(?<=:\d\d:\d\d)|(?<=\d{9}))[.,]\d+|(?<=^\d{10})\d{3}(?:\.\d+)?$")
 
 
 def convert_time(
@@ -33,7 +34,8 @@ def convert_time(
     is_aligned = mapping.time_position in ("start", "end")
     if is_aligned and not mapping.period_index:
         return text
-    first, second, _ = parser.parse_text(text)
+    # The parser rounds to seconds, which could move an unaligned time into the next period.
+    first, second, _ = parser.parse_text(text if is_aligned else FRACTION_PATTERN.sub("", text))
     if first > second:
         raise ValueError(parser.describe_transition(is_repeated=False))
     times = [first] if first == second else [first, second]  # the passes of a repeated hour
@@ -52,6 +54,11 @@ def _parse_formatted_time(
             moment = None
             with suppress(ValueError, re.error):
                 moment = datetime.strptime(text, time_format.replace("%Z", name))
+            # strptime ignores AM and PM beside %H.
+            if moment and "%p" in time_format and "%H" in time_format and 0 < moment.hour <= 12:
+                moment = datetime.strptime(
+                    text, time_format.replace("%Z", name).replace("%H", "%I")
+                )
             if (
                 moment
                 and not (moment.tzinfo or is_zone_stated)

@@ -58,6 +58,7 @@ def _get_default(option: str, result: ParsedReadings, context: ReadContext) -> s
     }
     defaults |= {"time_zone": context.default_time_zone, "quantity": result.target}
     defaults |= {"flow_unit": "veh/interval", "source_interval": "as the rows are spaced"}
+    defaults["time_position"] = "start"
     return defaults[option] or UNITS["speed" if option == "speed_unit" else "occupancy"][0]
 
 

@@ -234,8 +234,11 @@ class SampleSet:
                 position += len(part)
             yield window
 
-    def reject_future(self, samples: Samples, starts: NDArray[np.int64], subject: str) -> Samples:
-        limit, max_end = self.context.get_future_limit(), self.context.max_end
+    def reject_future(
+        self, samples: Samples, starts: NDArray[np.int64], subject: str, max_end: float = np.inf
+    ) -> Samples:
+        """`max_end` needs aligned `samples`."""
+        limit = self.context.get_future_limit()
         is_future = starts > limit
         if max_end < np.inf:
             is_future |= samples["timestamp"] + samples["period_s"] > max_end

@@ -10,6 +10,7 @@ from typing import Annotated, Literal
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 import msgspec
+import xxhash
 from msgspec import Meta
 from msgspec.structs import asdict, replace
 
@@ -207,6 +208,10 @@ class Source(SourceDescription, frozen=True, kw_only=True):
         mapping, placeholders = self.mapping, self.pull.list_placeholders() if self.pull else set()
         is_counted = bool(placeholders & {"page", "offset"})
         return bool(is_counted and mapping and mapping.has_filter() and not mapping.next_page)
+
+    def compute_digest(self) -> str:
+        """It covers the options that say how to read a document, and not how to fetch it."""
+        return xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(replace(self, pull=None)))
 
     def has_all_lanes(self) -> bool:
         """Return whether the lanes of a detector are those that its inputs name."""

@@ -60,7 +60,8 @@ def align_samples(samples: Samples, sample_set: SampleSet, interval_s: int) -> S
     message = f"{{time}} is not aligned to the {position} of a {{period}} s interval; {hint}"
     samples = reject_samples(samples, ~is_aligned, "misaligned", message)
     last_starts = samples["timestamp"] + np.maximum(samples["period_s"] - interval_s, 0)
-    return sample_set.reject_future(samples, last_starts, "the {period} s from {time} reach into")
+    subject, max_end = "the {period} s from {time} reach into", sample_set.context.max_end
+    return sample_set.reject_future(samples, last_starts, subject, max_end)
 
 
 def infer_occupancy_unit(sample_set: SampleSet, period_s: int) -> None:

@@ -68,6 +68,11 @@ KEY_PATTERNS: dict[Hint, re.Pattern[str]] = {
     "unit": re.compile(UNIT_KEY),
     "period": re.compile(PERIOD_KEY),
 }
+END_TIME_PATTERN = re.compile(
+    r"(?i)\b(?:(?:interval|period|hour|time)s?[- ]ending"
+    r"|end[- ]of[- ](?:the |each )?(?:interval|period)|intervall?ende|ende des intervalls"
+    r"|fin de (?:l.intervalle|(?:la )?période)|einde? (?:van het )?interval)"
+)
 NO_HINT_PATTERN = re.compile(r"(?i)(?:\bhttps?://|\bwww\.)[^\s,;]+|\bn/a\b|\band/or\b")
 WORD_GAP_PATTERN = re.compile(r"_|(?<=[a-z]{2})(?=[A-Z])")
 MAX_TEXT_LENGTH = 2000  # a longer text has every hint

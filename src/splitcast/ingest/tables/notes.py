@@ -24,7 +24,13 @@ from splitcast.ingest.samples.samples import Doubt
 from splitcast.ingest.samples.timestamps import INVALID_TIME, TimeParser, join_date_and_time
 from splitcast.ingest.tables.constant_columns import LETTER_PATTERN
 from splitcast.ingest.tables.header_row import NUMBER_CELL_PATTERN
-from splitcast.ingest.tables.hints import HINT_PATTERNS, Hint, find_hints
+from splitcast.ingest.tables.hints import (
+    END_TIME_PATTERN,
+    HINT_PATTERNS,
+    MAX_TEXT_LENGTH,
+    Hint,
+    find_hints,
+)
 from splitcast.ingest.tables.layout import Layout
 from splitcast.region.table import MISSING_TEXTS, TIME_CELL_PATTERN
 from splitcast.schema.arrays import Booleans
@@ -108,11 +114,16 @@ class Notes:
         notes = {text: None for hint in sorted(hints) for text in self._hinted[hint]}
         if options and facts.is_matrix and self._refuses_matrix:
             notes |= self._quoted
-        if self._context.description.ignore_notes:
+        time, description = self._layout.time, self._context.description
+        has_position = description.time_position or time.is_end_time or time.is_start_time
+        if not (has_position or time.end is not None or self._sample_set.time_parser.has_ranges):
+            end_notes = [x for x in self._quoted if END_TIME_PATTERN.search(x[:MAX_TEXT_LENGTH])]
+            options += ["time_position"] * bool(end_notes)
+            notes |= dict.fromkeys(end_notes)
+        if description.ignore_notes:
             notes = {}
         columns = self._constant_columns.values()
-        time = self._layout.time
-        has_period = facts.period_s or self._context.description.source_interval
+        has_period = facts.period_s or description.source_interval
         has_period = has_period or time.period is not None or time.end is not None
         if not has_period and any("period" in column.hints for column in columns):
             options.append("source_interval")

@@ -1,0 +1,34 @@
+# Draining an MQTT broker while a write stalls
+
+## The problem
+
+A message is acknowledged only once it is durable. Mosquitto sends 20 unacknowledged messages, queues 1,000, and drops the rest. One message per detector and 30 s fills that in 1.5 s at 20,000 detectors.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Acknowledge into memory during a stall | A crash then loses messages. |
+| A spool file beside the store | A failover loses it, and a stalled disk stalls it too. |
+| Save bursts while the readings are written | It shortens the usual stall, and not that of a disk or of the replicas. |
+| MQTT 5 with a Receive Maximum of 1,000 | It is safe without further logic, and lasts 3 s. |
+| MQTT 5 with 20,000 (chosen) | It lasts 30 s. The broker keeps each message until it is acknowledged, so nothing is less durable. |
+
+A session of MQTT 3.1.1 continues under MQTT 5 with its queue. A broker that refuses or ignores the newer CONNECT gets the older one.
+
+## Withheld messages
+
+The first guess was that the window alone would do. Mosquitto 2.0.11 and 2.0.20 discard outgoing packets beyond the socket's buffer and `max_queued_messages`, and keep those messages in flight until the next connection.
+Of 15,000 unacknowledged messages of 2 KB, a new connection got about 3,200, and then newer ones. With 100 bytes it got all. An old revision would so have arrived after a newer one, days later.
+
+The subscription therefore takes no message after a skipped packet id, acknowledges the earlier ones, and connects again. A gap within a connection's first 500 messages is a real drop, which ends the repetition.
+No gap shows that the end of a burst is missing, so a second of silence after 500 messages causes a new connection too. It replaces the old one without an offline time, and requests no retained messages.
+
+## Cost
+
+COSTMQTT
+
+## Limits
+
+- A broker whose `max_queued_messages` is under 500 may withhold messages unnoticed until the next connection.
+- While no replica is connected, only the broker's queue counts. Mosquitto 2.0.11 counts the unacknowledged messages toward it.

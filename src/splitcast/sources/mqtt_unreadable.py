@@ -1,0 +1,58 @@
+"""Keeps the MQTT messages that a source cannot read, until its options have changed."""
+
+import io
+from collections import deque
+from collections.abc import Iterator
+from contextlib import suppress
+
+from splitcast.sources.documents import DocumentReader
+from splitcast.sources.mqtt_records import Message
+from splitcast.sources.polls import Poll, SourceError
+from splitcast.storage.readings.pulled import UNORDERED
+
+NAME_PREFIX = "unreadable/"
+MAX_MESSAGE_COUNT, MAX_MESSAGE_BYTES, MAX_TOTAL_BYTES = 10_000, 8_000_000, 32_000_000
+RETRY_MESSAGE_COUNT = 20  # between two batches of live messages
+
+
+class UnreadableMessages:
+    """Later messages have been stored meanwhile, so these only add values that none has sent."""
+
+    def __init__(self, reader: DocumentReader, documents: dict[str, bytes]) -> None:
+        self._reader, self._digest = reader, reader.task.source.compute_digest()
+        names = sorted(name for name in documents if name.startswith(NAME_PREFIX))
+        self._sizes = {name: len(documents[name]) for name in names}  # oldest first
+        self._byte_count = sum(self._sizes.values())
+        self._due = deque((x, documents[x]) for x in names if not x.endswith(self._digest))
+
+    def has_due_message(self) -> bool:
+        return bool(self._due)
+
+    def save_message(self, poll: Poll, message: Message) -> None:
+        source_time = max(message.source_time, 0)
+        name = f"{NAME_PREFIX}{source_time:020}/{message.compute_digest()}/{self._digest}"
+        if len(message.payload) > MAX_MESSAGE_BYTES or name in self._sizes:
+            return
+        while (
+            len(self._sizes) >= MAX_MESSAGE_COUNT
+            or self._byte_count + len(message.payload) > MAX_TOTAL_BYTES
+        ):
+            self._delete_message(poll, next(iter(self._sizes)))
+        poll.documents[name], self._sizes[name] = message.payload, len(message.payload)
+        self._byte_count += len(message.payload)
+
+    def iterate_retries(self) -> Iterator[Poll]:
+        """Yield polls for some that were read with other options, the newest first."""
+        for _ in range(min(len(self._due), RETRY_MESSAGE_COUNT)):
+            name, content = self._due.pop()
+            poll = Poll(source_time=UNORDERED, has_backlog=True, is_reported=False)
+            with suppress(SourceError):
+                document, _ = self._reader.open_document(io.BytesIO(content), name)
+                poll.results = self._reader.parse_documents([document], name)
+            if any(result.accepted_count for result in poll.results):
+                self._delete_message(poll, name)
+                yield poll
+
+    def _delete_message(self, poll: Poll, name: str) -> None:
+        self._byte_count -= self._sizes.pop(name, 0)
+        poll.deleted_names.append(name)
