@@ -26,7 +26,7 @@ No gap shows that the end of a burst is missing, so a second of silence after 50
 
 ## Cost
 
-COSTMQTT
+In one run of 40,000 messages in 60 s, the source used 13 s of CPU time, against 5.3 s for the 86% that it received before.
 
 ## Limits
 

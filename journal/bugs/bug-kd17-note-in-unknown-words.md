@@ -8,7 +8,7 @@ The documents of 0.7.0 admitted it. Its times or values are then stored wrongly.
 
 **Fix.** A note on end times, such as `Interval ending`, now refuses a table that does not state the position of its times.
 
-**Still open.** A statement in a language that the hints lack. ATTEMPT17
+**Still open.** A statement in a language that the hints lack. Letting any note refuse a long table was tried, and dropped. It refuses every local-time or unitless table with a title or a footer, including feeds that work today, and failed 33 tests of ordinary tables and notes.
 
 **Cost.** Such a table needs `--time-position`, or `--ignore-notes`.
 

@@ -85,3 +85,6 @@ def test_import_that_omits_a_lane_gives_no_partial_sum(tmp_path):
     with pytest.raises(InputError, match="lacks a lane"):
         invoke_command("import", site, paths[2], *options)
     assert list_flows(site) == ["10"]
+    paths[0].write_text(format_lanes(1, 0) + format_lanes(1, 1).partition("\n")[2])
+    invoke_command("import", site, paths[0], paths[2], "--overwrite", *options)  # a corrected file
+    assert list_flows(site) == ["5", "5", "5"]

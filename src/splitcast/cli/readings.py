@@ -53,6 +53,8 @@ def import_readings(
     if source.has_all_lanes():
         with open_editor(configuration) as editor:
             lane_history = lanes.load_history(editor.store, source)
+    if lane_history:  # an import changes stored values only with consent
+        lane_history.accepts_corrections = True
     parser = create_site_parser(source, configuration, time.time(), None, lane_history)
     parser.has_store = True
     with create_progress() as progress:

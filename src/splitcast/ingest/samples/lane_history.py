@@ -21,6 +21,8 @@ class LaneHistory:
 
     def __init__(self, detector_count: int) -> None:
         self.entries = np.zeros(detector_count, HISTORY_TYPE)
+        # If set, an input that has a detector's known readings again states its lanes anew.
+        self.accepts_corrections = False
 
     def encode_entries(self, digest: str, detector_ids: Sequence[str]) -> bytes:
         """`digest` identifies the options that select the lanes."""
@@ -47,6 +49,8 @@ class LaneHistory:
         is_known = entries["first_time"] <= times
         is_known &= times <= entries["last_time"] + MAX_ABSENCE_S
         is_known &= (times <= entries["gap_start"]) | (entries["gap_end"] <= times)
+        if self.accepts_corrections:
+            is_known &= ~np.isin(detectors, detectors[times <= entries["last_time"]])
         return np.asarray(entries["lane_count"] * is_known, np.int32)
 
     def record_readings(

@@ -20,7 +20,7 @@ MAX_SERIES_COUNT = 1_000_000
 INCOMPLETE_MESSAGE = "another lane or class of this detector has no valid row with {time}"
 OMITTED_MESSAGE = (
     "the input with {time} lacks a lane or class that this detector had in an earlier one; it "
-    f"counts as removed after {MAX_ABSENCE_S // 60} minutes"
+    f"counts as removed after {MAX_ABSENCE_S // 60} minutes, or at once if lane_count is a number"
 )
 SURPLUS_MESSAGE = (
     "this detector has more lanes or classes with {time} than lane_count states; correct "
