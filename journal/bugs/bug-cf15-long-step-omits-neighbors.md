@@ -25,7 +25,7 @@ change of the MAE against the local-only forecast, in percent at 15, 30 and 60 m
 | | 20 min | 0.1, 0.1, 0.1 | -1.5, -1.2, -0.9 |
 
 **Still open.** With a step of over about 7 minutes (5 at an interval of 600 s), forecasts omit healthy neighbors for part of each step, and are labeled so. At that lag an embedding no longer
-lowers the overall error. Sending one per interval, which a long step is meant to avoid, was not tried.
+lowers the overall error. Sending one per interval was examined on paper: a new origin's pools must be [saved](../pool-ledger.md) and audited before its embedding leaves, which is a step per interval, and so the workaround itself.
 
 **Tests.** `test_embedding_of_the_last_step_is_used_if_a_step_exceeds_the_interval`, whose cases of 60 to 440 s failed before the fix, and whose case of 900 s is
 expected to fail. `test_long_step_admits_only_the_origins_of_two_steps` checks the bounds.

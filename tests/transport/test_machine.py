@@ -108,21 +108,23 @@ def create_slow_hub(commit_s, delay_s):
 
 
 @pytest.mark.parametrize(
-    "delay_s",
+    ("commit_s", "delay_s"),
     [
-        0.05,
+        (0.2, 0.05),
+        (0.2, 0.15),
         pytest.param(
-            0.15,
+            0.45,
+            0.05,
             marks=pytest.mark.xfail(
                 strict=True,
                 raises=AssertionError,
-                reason="KJ71: frames are planned before the commit, when few edges are writable",
+                reason="KJ71: the window opens only once between two commits",
             ),
         ),
     ],
 )
-def test_hub_with_a_slow_commit_trains_each_batch(steady_embeddings, delay_s):
-    _, batch_counts = measure_star(create_slow_hub(0.2, delay_s), 50)
+def test_hub_with_a_slow_commit_trains_each_batch(steady_embeddings, commit_s, delay_s):
+    _, batch_counts = measure_star(create_slow_hub(commit_s, delay_s), 50)
     assert min(batch_counts) >= 7
 
 

@@ -169,7 +169,7 @@ class NeighborExchange:
     ) -> None:
         """Plan the frames of `step`. Without `get_rows` they are heartbeats."""
         window, bucket = window or SendWindow(self.neighbors, math.inf), self.bucket
-        self._planning_time, delay_s = now.monotonic, min(self._send_delays_s)
+        self._planning_time, delay_s = now.monotonic, self.get_send_delay()
         allowance = bucket.get_step_allowance(now.monotonic, self.step_period_s, delay_s)
         advance = LIVE_ADVANCE_FRACTION * bucket.refill_rate * self.step_period_s
         byte_limits = (
@@ -197,6 +197,9 @@ class NeighborExchange:
     def get_frame_period(self, neighbor_id: str | None = None) -> float:
         rates = self.rates if neighbor_id is None else self.outbox.edges[neighbor_id].rates
         return rates.frame_interval * self.step_period_s
+
+    def get_send_delay(self) -> float:
+        return min(self._send_delays_s)
 
     def create_hello(self, neighbor_id: str, now: Instant) -> tuple[Hello, Frame]:
         neighbor = self.neighbors[neighbor_id]

@@ -34,6 +34,9 @@ class PeerProtocol(Protocol):
     def get_frame_period(self, neighbor_id: str | None = None) -> float:
         """Return the seconds between an edge's frames; without an id, those that the site asks."""
 
+    def get_send_delay(self) -> float:
+        """Return the expected seconds from the planning of a step's frames to their first write."""
+
     def create_hello(self, neighbor_id: str, now: Instant) -> tuple[Hello, Frame]:
         """Return the two records that begin a new TLS session."""
 

@@ -59,6 +59,14 @@ def is_overdue(statistics: LinkStatistics, frame_period_s: float) -> bool:
     return statistics.silence_s > frame_period_s + timeout_s
 
 
+def is_acknowledgment_due(
+    statistics: LinkStatistics, frame_period_s: float, delay_s: float
+) -> bool:
+    """Return whether a healthy neighbor's acknowledgment should arrive within `delay_s`."""
+    remaining_s = statistics.round_trip_s + DELAYED_ACKNOWLEDGMENT_S - statistics.send_idle_s
+    return 0 <= remaining_s <= delay_s and not is_overdue(statistics, frame_period_s)
+
+
 def estimate_backlog_bytes(statistics: LinkStatistics) -> int:
     """Return the acknowledgments for an overdue frame, which was sent at most `silence_s` ago."""
     timeout_s = statistics.round_trip_s + MIN_RETRANSMISSION_TIMEOUT_S

@@ -19,7 +19,12 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from splitcast.protocol.budget import FRAME_OVERHEAD, SEGMENT_OVERHEAD, TokenBucket
+from splitcast.protocol.budget import (
+    FRAME_OVERHEAD,
+    RETRANSMISSION_COUNT,
+    SEGMENT_OVERHEAD,
+    TokenBucket,
+)
 from splitcast.protocol.codec import FrameDecoder, FrameEncoder, decode_hello, encode_hello
 from splitcast.protocol.messages import Frame, ProtocolError
 from splitcast.protocol.peer_protocol import PeerProtocol, SendWindow
@@ -29,7 +34,9 @@ from splitcast.transport.edge import Connection, DuplicateIdentityError, Edge
 from splitcast.transport.errors import classify_error
 from splitcast.transport.flow_control import (
     DELAYED_ACKNOWLEDGMENT_S,
+    estimate_retransmitted_bytes,
     get_window_share,
+    is_acknowledgment_due,
     is_overdue,
     update_window,
 )
@@ -158,15 +165,24 @@ class PeerMachine:
         return min(timers)
 
     def receive_frames(self, now: Instant) -> SendWindow:
-        """Pass all received frames to the protocol, and return what may be sent in this step."""
+        """Pass all received frames to the protocol, and return what may be sent in this step.
+
+        That includes what the acknowledgments should free until the step has been saved.
+        """
         self._step_time, self._send_time = now.monotonic, math.inf
-        writable_ids = []
+        delay_s, frame_period_s = self.protocol.get_send_delay(), self.protocol.get_frame_period()
+        writable_ids, freed_bytes = [], 0.0
         for key, edge in self.edges.items():
             if connection := edge.connection:
                 self._read_frames(connection, now)
+                if not edge.connection:
+                    continue
                 # One frame in flight per edge bounds what TCP retransmits, or sends after a heal.
-                if edge.connection and not connection.statistics.unacknowledged_bytes:
+                if not (statistics := connection.statistics).unacknowledged_bytes:
                     writable_ids.append(key)
+                elif is_acknowledgment_due(statistics, frame_period_s, delay_s):
+                    writable_ids.append(key)
+                    freed_bytes += estimate_retransmitted_bytes(statistics) / RETRANSMISSION_COUNT
         # With a slow commit and a long round trip, the window has room only just before a send.
         for attempt in list(self.attempts.values()):
             if attempt.state is State.QUEUED and now.monotonic >= attempt.admission_time:
@@ -177,10 +193,11 @@ class PeerMachine:
         if self._window >= len(writable_ids) * FULL_FRAME_COST:
             return SendWindow(writable_ids, math.inf)
         # The window reopens with each round trip, but a frame that never fits would block the rest.
-        byte_limit = self._window
+        byte_limit = self._window + freed_bytes
         if byte_limit >= FULL_FRAME_COST:
             shares = [get_window_share(item.statistics) for item in self._connections]
-            byte_limit *= math.ceil(self.protocol.step_period_s / self._get_acknowledgment_delay())
+            sending_s = self.protocol.step_period_s - delay_s
+            byte_limit *= max(math.ceil(sending_s / self._get_acknowledgment_delay()), 1)
             byte_limit /= sum(shares) / len(shares)
         return SendWindow(self._omit_silent_edges(writable_ids, now), byte_limit)
 
@@ -199,6 +216,8 @@ class PeerMachine:
         for neighbor_id, cost in costs.items():
             window_cost = 0.0
             if (edge := self.edges.get(neighbor_id)) and edge.connection:
+                if edge.connection.statistics.unacknowledged_bytes:
+                    continue
                 share = 1.0 if is_ample else get_window_share(edge.connection.statistics)
                 window_cost = share * (cost - SEGMENT_OVERHEAD)  # an acknowledgment has no copies
             if cost > token_count or window_cost > self._window:
