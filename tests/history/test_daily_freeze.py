@@ -1,4 +1,4 @@
-"""A count that freezes at the same hours of each day stays masked."""
+"""A count or a speed that freezes at the same hours of each day stays masked."""
 
 import numpy as np
 import pytest
@@ -66,14 +66,12 @@ def test_one_divided_hourly_total_has_no_flag_but_a_longer_run_has(interval_s):
     assert history.get_detector_flags(MONDAY + 14 * DAY_S) == {"stuck": ["a"]}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="QI6: a speed's stuck runs raise the rate of repeats"
-)
-def test_speed_that_freezes_every_morning_stays_stuck():
+@pytest.mark.parametrize("duration_s", [5 * HOUR_S, 6000])
+def test_speed_that_freezes_every_morning_stays_stuck(duration_s):
     end = MONDAY + 50 * DAY_S
     corridor = Corridor(end, "speed", 8)
     for start in range(MONDAY + 14 * DAY_S + 5 * HOUR_S, end, DAY_S):
-        rows = corridor.select_rows(start, start + 5 * HOUR_S)
+        rows = corridor.select_rows(start, start + duration_s)
         corridor.speed[rows, 3] = corridor.speed[rows.start, 3]
     corridor.advance_to(start + HOUR_S)
     assert np.isnan(corridor.history.read_means(np.array([start + HOUR_S]))[0, 3])

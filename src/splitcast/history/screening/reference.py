@@ -93,12 +93,17 @@ class Reference:
 
 
 def summarize_day(
-    values: Floats, causes: Causes, speeds: Floats, ceiling: Floats, max_freeze_length: int
+    values: Floats,
+    causes: Causes,
+    speeds: Floats,
+    ceiling: Floats,
+    may_be_frozen: Booleans,
+    max_freeze_length: int,
 ) -> Floats:
     """Return the Statistics [field, hour, D] of a whole day. Arrays are [row, D].
 
-    The rate of repeats omits freezes of up to max_freeze_length counts, which is 0 for other
-    targets. A daily one would otherwise raise it until no run can be proven.
+    The rate of repeats omits freezes of up to max_freeze_length readings among those of
+    may_be_frozen. A daily one would otherwise raise it until no run can be proven.
     """
     rows_per_hour = len(values) // HOURS
     ones = np.ones(rows_per_hour, np.float32)
@@ -122,8 +127,8 @@ def summarize_day(
     lowest = np.fmin.reduce(usable)
     is_repeat, is_pair = changes == 0, (changes >= 0) & (usable > 0)
     has_floor = sum_hours(is_repeat & (usable == lowest)) > 0
-    if max_freeze_length:
-        is_pair[find_freezes(usable, is_repeat, max_freeze_length)] = False
+    freezes = find_freezes(usable, is_repeat, max_freeze_length)
+    is_pair[freezes] &= ~may_be_frozen[freezes]
     with np.errstate(invalid="ignore", divide="ignore"):
         noise = np.sqrt(sum_hours(zero_missing(changes)) / pair_counts)
         rejected = _summarize_rejected(values, causes * ~is_excessive)

@@ -352,8 +352,13 @@ class Screener:
         values = self._targets.read_rows(rows)
         causes = mark_run_starts(values, self.causes.read_rows(rows), Cause.DEAD)
         # Other stuck runs teach that a speed rests at one value, or that hourly totals are divided.
-        if max_length := 2 * count_run_rows(self._grid.interval_s) * self._tolerances.is_count:
-            causes = mark_run_starts(values, causes, Cause.STUCK, max_length)
+        may_be_frozen = np.full(values.shape, self._target != "occupancy")
+        if self._target == "speed":  # it rests at the same value every day, unlike in a freeze
+            previous_day = range(rows.start - len(rows), rows.start)
+            may_be_frozen = values != self._targets.read_rows(previous_day)
+        max_length = 2 * count_run_rows(self._grid.interval_s)
+        marked = mark_run_starts(values, causes, Cause.STUCK, max_length)
+        np.copyto(causes, marked, where=may_be_frozen)
         # The first readings of a detector that counts later in the day may be those of its night.
         is_first_day = np.isnan(reference.typical).all(axis=0) & (values > 0).any(axis=0)
         causes[(causes == Cause.DEAD) & is_first_day] = Cause.NONE
@@ -366,7 +371,7 @@ class Screener:
                 mark_run_starts(sent, self.speed_causes.read_rows(rows), Cause.STUCK) == Cause.NONE
             )
             speeds = select_values(is_learned, sent)
-        return summarize_day(values, causes, speeds, reference.ceiling, max_length)
+        return summarize_day(values, causes, speeds, reference.ceiling, may_be_frozen, max_length)
 
     def _begin_rows(
         self, row: int, state: ScreeningState, confirmations: list[Period]
