@@ -1,6 +1,6 @@
 # QI6: A count that freezes at the same hours of each day is followed after some weeks
 
-State: partly fixed
+State: fixed
 
 Found by the independent tester `loops`, a model, with `loops/daily_freeze_is_learned.py`. On the 35th day, the forecast was 46 without a flag at a true 80, and later 48 at a true 146. Release 0.7.0 does the same.
 
@@ -22,6 +22,20 @@ These are the masked shares of the last 17 of 50 days, at up to 150 detectors:
 
 The 36 newly masked readings of PEMS04 and PEMS08 are of one detector in each, which repeats a count of 29 or 62 for about an hour or more. A later backtest on PEMS08 had the same MAE within 0.01 (`held/FINDS.md`). A day's summary of 160 detectors takes 0.36 instead of 0.32 ms at 5 minutes, and no longer at 1 minute.
 
-**Still open.** A daily freeze at a speed site. The same rule there would mask a sensor that holds its last speed on every empty night, as in QI4, and without flows nothing tells the two apart. It was not measured.
+**Speed sites.** Both rules apply there to each reading that differs from the previous day's at that time. A sensor that rests at one speed every night, as in QI4, is still learned.
+These are the masked shares of the last 17 of 50 days, before and after ([script](../experiments/wrong_forecasts/speed_freezes.py)):
 
-**Test.** tests/history/test_daily_freeze.py: `test_count_that_freezes_every_morning_stays_stuck` and `test_count_that_freezes_before_midnight_stays_stuck`. Expected to fail: `test_speed_that_freezes_every_morning_stays_stuck`.
+| Speeds | METR-LA | PEMS08 | PEMS04 | AMSTERDAM |
+|---|---|---|---|---|
+| Clean | 0.036%; 0.038% | 0.076%; 0.077% | 0.061%; 0.091% | 0.001%; 0.001% |
+| Frozen daily for 5 hours | 36%; 100% | 25%; 98% | 27%; 99.8% | 43%; 98% |
+| ... for 45 to 115 minutes | 50%; 99.8% | 27%; 97% | 34%; 96% | 88%; 99.6% |
+| Resting nightly for 3 to 5 hours | 38%; 48% | 31%; 32% | 29%; 31% | 33%; 56% |
+| Rounded to whole mph: clean | 0.035%; 0.038% | 0.37%; 0.39% | 0.40%; 0.48% | |
+| ... frozen for 5 hours | 14%; 91% | 3%; 42% | 4%; 53% | |
+
+Whole speeds repeat by chance, so their proof takes long, and a freeze often has the previous day's value. Any run of 16 readings is flagged `stuck` even if it is followed.
+Requiring the same value on 2 earlier days masked 55% and 67% of those freezes on PEMS08 and PEMS04, but 0.110% of the clean PEMS04, so it was not chosen.
+A sensor that holds its last speed on every empty night is now `stuck` then. It sends what a freeze sends, and neither is a measurement.
+
+**Test.** tests/history/test_daily_freeze.py: `test_count_that_freezes_every_morning_stays_stuck`, `test_count_that_freezes_before_midnight_stays_stuck` and `test_speed_that_freezes_every_morning_stays_stuck`.
