@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 from datetime import UTC, datetime
-from itertools import pairwise
+from itertools import combinations, pairwise
 
 import msgspec
 import numpy as np
@@ -239,6 +239,18 @@ def test_one_detector_that_switches_to_vehicles_per_hour_is_masked_until_it_retu
     assert np.isnan(means).tolist() == [first_time == NOON] * (len(means) - 2) + [False] * 2
 
 
+def test_one_low_estimate_does_not_end_the_wrong_unit_of_a_detector():
+    road = Road(900, day_count=0, mean=2)
+    road.now = MONDAY
+    end = NOON + DAY_S + 15 * HOUR_S
+    flows = road.generate_flows(MONDAY, end - MONDAY)
+    flows[(NOON - MONDAY) // 900 :, 3] *= 4
+    flows[-8, 3] = 7
+    road.add_flows(MONDAY, flows)
+    means = road.history.read_means(end - 900 * np.arange(9))[:, 3]
+    assert np.isnan(means).tolist() == [True] * 7 + [False, True]
+
+
 def test_zeros_that_begin_in_an_event_are_followed_and_undecided():
     corridor = Corridor()
     corridor.set_failure("zero", 3, NOON + HOUR_S)
@@ -333,6 +345,43 @@ def test_standstill_in_an_event_is_closed_as_quickly_as_without_it():
     corridor.values["occupancy"][corridor.select_rows(NOON), 3:6] = 0.97
     corridor.declare_event(NOON - HOUR_S, NOON + HOUR_S)
     assert corridor.advance_to(NOON + 3 * INTERVAL_S)["closed"] == ["d3", "d4", "d5"]
+
+
+@pytest.mark.parametrize("detector_count", [3, 8])
+def test_closure_that_diverts_no_traffic_for_a_workday_is_a_failure(detector_count):
+    start, columns = MONDAY + 15 * DAY_S + 10 * HOUR_S, slice(4, 4 + detector_count)
+    corridor = Corridor(start + 12 * DAY_S)
+    corridor.set_failure("zero", columns, start, start + 11 * DAY_S)
+    failed_ids = list(corridor.ids[columns])
+    assert corridor.advance_to(start + DAY_S) == {"closed": failed_ids}
+    for day_count in (2, 11):
+        assert corridor.advance_to(start + day_count * DAY_S) == {"stuck": failed_ids}
+        served = corridor.predict_served()
+        assert_allclose(served.values[columns], served.values[[0] * detector_count], rtol=0.2)
+        assert not served.lower[columns].any()
+    assert corridor.advance_to(corridor.now + HOUR_S) == {}
+
+
+@pytest.mark.parametrize("evidence", ["upstream", "detour", "vehicles", "weekend"])
+def test_long_closure_with_evidence_stays_closed(evidence):
+    start = MONDAY + 18 * DAY_S + 20 * HOUR_S  # on a Friday
+    corridor = Corridor(start + {"weekend": 3, "vehicles": 5}.get(evidence, 25) * DAY_S)
+    corridor.set_failure("zero", slice(4, 7), start)
+    if evidence == "vehicles":
+        corridor.flow[corridor.select_rows(start)][::100, 5] = 1
+    elif evidence != "weekend":
+        corridor.scale_traffic(0.7 if evidence == "upstream" else 1.4, start, columns=3)
+    assert corridor.advance_to(corridor.end)["closed"] == ["d4", "d5", "d6"]
+
+
+def test_proven_closure_in_a_dense_network_outlasts_some_of_its_votes():
+    corridor = Corridor(detector_count=12)
+    links = [Link(*pair, 100.0) for pair in combinations(corridor.ids, 2)]
+    corridor.history = History(corridor.history.parameters, corridor.ids, links)
+    corridor.set_failure("zero", slice(3), NOON)
+    corridor.scale_traffic(0.2, NOON, NOON + HOUR_S, slice(3, 5))
+    for duration_s in (HOUR_S, 8 * HOUR_S):
+        assert corridor.advance_to(NOON + duration_s).get("closed") == ["d0", "d1", "d2"]
 
 
 def test_closure_extends_along_detectors_that_stop_one_after_another():

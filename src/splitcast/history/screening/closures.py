@@ -14,6 +14,7 @@ from splitcast.schema.time_grid import HOUR_S
 
 MAX_NEARBY_DETECTORS = 16
 MAX_STOP_LAG_S = 1200
+MIN_VOTE_COUNT = 2  # for a closure beside flowing detectors
 # After this time without evidence of a closure, an undeclared stop counts as a detector's failure.
 UNDECIDED_ZEROS_S = 6 * HOUR_S
 DUE_DAYS, DUE_QUANTILE = 14, 0.2  # the quantile is a weekend's count, and ignores 3 closed days
@@ -21,6 +22,8 @@ ZERO_WINDOW_HOURS = (0.25, 0.5, 1, 2)
 MIN_ZERO_RATE = 0.02  # since a few days cannot show a lower one
 MIN_ZERO_NATS = 14.0  # a chance of about one in a million
 BLOCKED_OCCUPANCY = 0.5  # as a fraction: vehicles stand on the loop
+MAX_USUAL_FACTOR = 1.25  # between a day's total and the typical one, beside a road that is open
+MIN_USUAL_COUNT = 2  # of such detectors, to refute a closure
 
 
 def find_nearby_detectors(detector_ids: Sequence[str], links: Iterable[Link]) -> Integers:
@@ -63,7 +66,8 @@ class Traffic(NamedTuple):
     is_flowing: Booleans
     is_stuck: Booleans  # or failed, so that it shows nothing of its road
     is_blocked: Booleans  # its occupancy is above BLOCKED_OCCUPANCY
-    is_recent: Booleans  # it has just stopped, or its road has been closed since it did
+    is_recent: Booleans  # it has just stopped, or was_closed
+    was_closed: Booleans  # its road has been closed since it stopped
 
 
 def find_closures(traffic: Traffic, nearby: Integers) -> Booleans:
@@ -71,8 +75,9 @@ def find_closures(traffic: Traffic, nearby: Integers) -> Booleans:
 
     A stopped detector gets a vote from each nearby one that stopped with it, and one for a blocked
     loop. After a recent stop, each reduced one votes too. Two votes prove a closure unless most
-    nearby detectors flow; one does if none flows. A closure extends to nearby detectors that are
-    stopped, or stuck and surrounded, and from there along recent stops.
+    nearby detectors flow; one does if none flows. A proven closure lasts while two nearby detectors
+    are stopped or reduced. A closure extends to nearby detectors that are stopped, or stuck and
+    surrounded, and from there along recent stops.
     """
     rows, columns = np.nonzero(traffic.is_stopped | traffic.is_stuck)
     width = len(nearby)
@@ -89,9 +94,10 @@ def find_closures(traffic: Traffic, nearby: Integers) -> Booleans:
     votes += traffic.is_blocked[rows, columns]
     flowing, is_stopped = count_nearby(traffic.is_flowing), traffic.is_stopped[rows, columns]
     is_closed = np.zeros_like(traffic.is_stopped)
-    is_closed[rows, columns] = is_stopped & (
-        votes >= np.where(flowing, np.maximum(2, flowing / 2), 1)
-    )
+    is_held = count_nearby(traffic.is_stopped | traffic.is_reduced) >= MIN_VOTE_COUNT
+    is_held &= traffic.was_closed[rows, columns]
+    is_proven = votes >= np.where(flowing, np.maximum(MIN_VOTE_COUNT, flowing / 2), 1)
+    is_closed[rows, columns] = is_stopped & (is_proven | is_held)
     required_counts = np.where(is_stopped, 1, np.maximum(2, flowing))
     is_added = count_nearby(is_closed) >= required_counts
     is_recent = is_stopped & traffic.is_recent[rows, columns]
@@ -100,6 +106,35 @@ def find_closures(traffic: Traffic, nearby: Integers) -> Booleans:
         is_added = is_recent & ~is_closed[rows, columns]
         is_added &= count_nearby(is_closed & traffic.is_stopped) > 0
     return is_closed
+
+
+def find_refuted_closures(
+    is_closed: Booleans, means: Floats, typical: Floats, nearby: Integers
+) -> Booleans:
+    """Return [D]: the detectors of is_closed [D] whose closure has diverted no traffic for a day.
+
+    means and typical are that day's flows [hour, D]. No detector of such a closure has counted a
+    vehicle, and all counting ones near it are at their usual level relative to the site's.
+    """
+    is_known = (means >= 0) & (typical >= 0)
+    totals, expected = (item.sum(axis=0, where=is_known) for item in (means, typical))
+    is_counting = ~is_closed & (totals > 0) & (expected > 0)
+    is_refuted, is_usual = np.zeros((2, len(is_closed)), np.bool_)
+    if not is_counting.any():
+        return is_refuted
+    levels = np.log(totals[is_counting] / expected[is_counting])
+    is_usual[is_counting] = np.abs(levels - np.median(levels)) < np.log(MAX_USUAL_FACTOR)
+    remaining = set(np.flatnonzero(is_closed).tolist())
+    while remaining:
+        members = [remaining.pop()]
+        for column in members:
+            added = remaining.intersection(nearby[column].tolist())
+            remaining -= added
+            members += added
+        others = np.intersect1d(nearby[members], np.flatnonzero(is_counting))
+        is_open = len(others) >= MIN_USUAL_COUNT and is_usual[others].all()
+        is_refuted[members] = is_open and not totals[members].any()
+    return is_refuted
 
 
 def find_frequent_zeros(readings: Ring, start: int, zero_rates: Floats, hour_rows: int) -> Booleans:

@@ -35,7 +35,8 @@ class Faults(NamedTuple):
     """What is carried from one row to the next. Arrays are [D]; all are 0 for a new detector."""
 
     is_faulty: Booleans
-    closed_times: Integers  # Unix seconds of the last row in which its road was closed
+    # Unix seconds of the last row in which its road was closed, or of the first if that is refuted
+    closed_times: Integers
     change_counts: Integers  # between its readings, up to MIN_CHANGE_COUNT
     run_lengths: Integers  # the readings in its ongoing run of one value
     has_remainder: Booleans  # it has sent a flow that is no multiple of the rows per hour
@@ -114,12 +115,18 @@ def find_initial_faults(
 
 
 def find_hourly_rates(
-    flows: Floats, typical: Floats, is_reset: Booleans, faults: Faults, interval_s: int
+    flows: Floats,
+    previous: Floats,
+    typical: Floats,
+    is_reset: Booleans,
+    faults: Faults,
+    interval_s: int,
 ) -> tuple[Booleans, Faults]:
     """Return where one detector has switched to vehicles per hour, and faults after the rows.
 
     Its whole flows are high multiples of the rows per hour, which they were not before. A flow that
-    is neither high nor a multiple ends that, and so does is_reset. Estimates have fractions.
+    is neither high nor a multiple is no rate. It may be an estimate, as are those with fractions,
+    so the fault ends only if the next flow is not high either. is_reset ends it too.
     """
     if (factor := HOUR_S // interval_s) < MIN_UNIT_FACTOR:
         return np.zeros(flows.shape, np.bool_), faults
@@ -134,8 +141,12 @@ def find_hourly_rates(
     is_start = is_end | (is_other & is_whole)
     counts = sum_runs(is_counted, is_start, faults.multiple_counts)
     min_count = math.ceil(MIN_UNIT_NATS / math.log(factor))
-    is_rate = extend_faults(counts >= min_count, ~is_end, faults.is_rate)
-    return is_rate[1:], faults._replace(
+    is_continued = ~is_reset
+    if faults.is_rate.any() or counts.max() >= min_count:
+        was_low = (previous % factor > 0) & (previous <= math.sqrt(factor) * typical)
+        is_continued &= ~(was_low & (flows >= 0) & ~is_high)
+    is_rate = extend_faults(counts >= min_count, is_continued, faults.is_rate)
+    return is_rate[1:] & ~is_end, faults._replace(
         has_remainder=has_remainder[-1].copy(),
         multiple_counts=counts[-1].astype(np.int64),
         is_rate=is_rate[-1].copy(),

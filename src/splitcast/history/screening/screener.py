@@ -35,6 +35,7 @@ from splitcast.history.screening.closures import (
     estimate_due_counts,
     find_closures,
     find_frequent_zeros,
+    find_refuted_closures,
 )
 from splitcast.history.screening.daily_levels import check_daily_levels, compute_daily_levels
 from splitcast.history.screening.envelope import Envelope, EnvelopeChecker
@@ -434,11 +435,32 @@ class Screener:
             )
         envelope = state.envelope
         if row % self._rows_per_day == 0 and 1 in ages:
+            state = self._end_refuted_closures(state, today - 1)
             means = summaries[ages.tolist().index(1), [MEAN_FIELD, SPEED_FIELD]]
             envelope = self._add_day_to_envelope(state, means, (today - 1) * DAY_S)
         return replace(
             state, reference=reference, level=level, envelope=envelope, learned_factors=factors
         )
+
+    def _end_refuted_closures(self, state: ScreeningState, day: int) -> ScreeningState:
+        """Return state, in which the closures that day refutes are expired stops.
+
+        Only a closure's first whole workday is examined, since the typical values adapt to it.
+        """
+        is_closed = state.closed_rows != NO_ROW
+        if not (self._tolerances.is_count and state.reference and is_closed.any()):
+            return state
+        start_times = (day - np.arange(7)) * DAY_S
+        local_days = self._grid.convert_to_local(start_times + DAY_S // 2) // DAY_S
+        is_workday = self._grid.get_weekdays(local_days) < SATURDAY
+        # [D] The whole workdays of each stop
+        day_counts = (start_times[is_workday, None] >= state.stop_times).sum(axis=0)
+        is_refuted = (day_counts == 1) & is_workday[0]
+        is_refuted &= find_refuted_closures(
+            is_closed, self._summaries[day][MEAN_FIELD], state.reference.typical, self.nearby
+        )
+        closed_times = np.where(is_refuted, state.stop_times, state.faults.closed_times)
+        return replace(state, faults=state.faults._replace(closed_times=closed_times))
 
     def _add_day_to_envelope(
         self, state: ScreeningState, means: Floats, start_time: int
@@ -608,9 +630,9 @@ class Screener:
         causes[is_spike] = Cause.SPIKE
         is_rate = np.zeros_like(is_excess)
         if self._tolerances.is_count:
-            is_reset = (shifts.is_wrong & ~was_faulty) | is_stuck
+            is_reset, interval_s = (shifts.is_wrong & ~was_faulty) | is_stuck, self._grid.interval_s
             is_rate, faults = cache.call(
-                find_hourly_rates, values, typical, is_reset, faults, self._grid.interval_s
+                find_hourly_rates, values, previous, typical, is_reset, faults, interval_s
             )
         causes[is_excess | is_rate] = Cause.EXCESS
         causes[is_stuck & is_present] = Cause.STUCK
@@ -663,6 +685,7 @@ class Screener:
                 is_stuck | (is_excess & was_faulty),
                 is_blocked,
                 is_recent,
+                was_closed=np.zeros_like(is_stopped),
             )
             is_closed, is_expired, closed_times = cache.call(
                 self._find_closures, rows, traffic, faults.closed_times
@@ -762,6 +785,7 @@ class Screener:
                 is_flowing=is_flowing,
                 is_stuck=traffic.is_stuck | is_expired,
                 is_recent=traffic.is_recent | was_closed,
+                was_closed=was_closed,
             )
             is_closed = find_closures(current, self.nearby)
             all_times = np.concatenate(
