@@ -20,8 +20,26 @@ METR-LA. Raising each free-flow speed to the site's median cut the Brier score b
 detectors lie on slower roads, it raised that score 3- to 16-fold. Doing so only above 20% occupancy gained 15% and 20% on the
 two with occupancies, but would treat a loop at a stop line the same way. Denser samples of the history gained under 3%.
 
-**Open.** A site that has seen only a jam has the same speeds and flows as one on a slow road, so its congestion cannot be
-known from them. The error of a flat feed needs other weights, and the drift over weeks of running is unmeasured.
+**The detectors on its road.** In a detector's first 12 hours, its probability now moves toward the one for the free-flow speeds within about 6 links, by how much its speeds vary
+(`model/initial_jams.py`). These are Brier scores before and after, on the last fifth of each data set with contiguous ownership ([script](../experiments/wrong_forecasts/initial_jams.py)).
+The constants were chosen on the fifth before it. With slow roads, a quarter of the detectors have 30 to 70% of their speeds, which is the case that the rule can mistake.
 
-**Test.** tests/history/test_inference_limits.py: `test_interval_of_a_new_site_covers_an_outage`. Expected to fail:
+| History | METR-LA | PEMS04 | PEMS08 | AMSTERDAM |
+|---|---|---|---|---|
+| 1 hour | 0.0594; 0.0360 | 0.0214; 0.0142 | 0.0178; 0.0116 | 0.0442; 0.0440 |
+| ... the worst calibration gap, in points | 37; 21 | 23; 26 | 21; 19 | 28; 37 |
+| ... with slow roads | 0.0596; 0.0475 | 0.0213; 0.0167 | 0.0176; 0.0157 | 0.0442; 0.0485 |
+| 3 hours | 0.0414; 0.0309 | 0.0157; 0.0128 | 0.0120; 0.0100 | 0.0395; 0.0397 |
+| ... with slow roads | 0.0415; 0.0390 | 0.0158; 0.0147 | 0.0119; 0.0131 | 0.0397; 0.0442 |
+| 8 hours | 0.0306; 0.0284 | 0.0102; 0.0100 | 0.0078; 0.0076 | 0.0397; 0.0398 |
+
+So it gains up to 39%, and costs up to 11% beside slow roads. No data set has urban speeds. Without the weight of the variation, slow roads raised the score up to 6-fold.
+The whole site's speeds in place of the road's gained about half as much at the same cost, and the detector's own highest speed gained 3 to 14%.
+Boosted trees seemed to gain 26 to 44% even beside slow roads, but those all had one factor, which the trees could learn.
+
+**Open.** All of these forecasts have the flag `warming_up`. The test's jam is steady and covers the whole site, with the flows and occupancies of free flow. That is exactly a site on a slow road, so its congestion cannot be
+known from the readings. The error of a flat feed needs other weights, and the drift over weeks of running is unmeasured.
+
+**Test.** tests/history/test_inference_limits.py: `test_interval_of_a_new_site_covers_an_outage` and
+`test_new_detectors_with_low_varying_speeds_beside_fast_ones_are_congested`. Expected to fail:
 `test_new_site_in_a_jam_forecasts_congestion`.

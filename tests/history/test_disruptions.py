@@ -388,13 +388,13 @@ def test_interval_of_a_detected_closure_includes_the_usual_flow():
     assert_allclose(region.predict().upper[:4], 225, rtol=0.1)
 
 
-@pytest.mark.parametrize("unit", [0.5, 1, 2])
-def test_outage_beside_a_changed_neighbor_is_undecided_and_covered(unit):
+@pytest.mark.parametrize("factor", [0.5, 1, 2])
+def test_outage_beside_a_changed_neighbor_is_undecided_and_covered(factor):
     region = Region()
-    region.neighbor.feed(2 * HOUR_S, unit=unit)
+    region.neighbor.feed(2 * HOUR_S, flow=factor)
     region.site.now += 2 * HOUR_S
     served, labels = region.predict(), region.site.generate_labels("flow")
-    assert ("undecided" in served.detector_flags) == (unit != 1)
+    assert ("undecided" in served.detector_flags) == (factor != 1)
     assert ((served.lower[:, 0] <= labels) & (labels <= served.upper[:, 0])).mean() >= 0.7
 
 

@@ -26,12 +26,22 @@ def test_interval_of_a_new_site_covers_an_outage():
     assert np.mean(coverages) >= 0.75
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="FC22: neighbors in a wrong unit look like a storm"
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"unit": 0.5},
+        {"unit": 2},
+        pytest.param(
+            {"flow": 0.5},  # its loops miss every second vehicle
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="FC22: undercounts look like a storm"
+            ),
+        ),
+    ],
 )
-def test_site_in_an_outage_ignores_neighbors_in_a_wrong_unit():
+def test_site_in_an_outage_ignores_neighbors_in_a_wrong_unit(change):
     region = Region()
-    region.neighbor.feed(2 * HOUR_S, unit=0.5)
+    region.neighbor.feed(2 * HOUR_S, **change)
     region.site.now += 2 * HOUR_S
     expected = region.site.generate_labels("flow").mean()
     assert region.predict().values[:, 0].mean() == pytest.approx(expected, rel=0.1)
@@ -57,6 +67,21 @@ def test_new_site_in_a_jam_forecasts_congestion():
     region = Region()
     restart_history(region.site, HOUR_S, speed=0.3)
     assert region.predict().congestion[:, 0].mean() > 0.5
+
+
+@pytest.mark.parametrize(("variation", "is_congested"), [(0.3, True), (0, False)])
+def test_new_detectors_with_low_varying_speeds_beside_fast_ones_are_congested(
+    variation, is_congested
+):
+    """Steady low speeds are those of a slower road."""
+    region = Region()
+    site = region.site
+    site.history, site.now = History(site.history.parameters, site.ids), site.now - HOUR_S
+    for sign in [1, -1] * 3:
+        site.feed(600, columns=slice(5, 9), speed=0.3 * (1 + sign * variation))
+    congestion = region.predict().congestion[:, 0]
+    assert (congestion > 0.7).tolist() == [False] * 5 + [is_congested] * 4 + [False] * 6
+    assert is_congested or congestion.max() < 0.2
 
 
 @pytest.mark.parametrize("age_s", [6 * HOUR_S, 3 * DAY_S])
@@ -111,9 +136,6 @@ def test_closure_of_two_detectors_between_open_roads_is_followed():
     assert site.history.get_detector_flags(site.now).get("closed") == ["a4", "a5"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="VA15: loops that fail together look like a closure"
-)
 def test_adjacent_detectors_that_have_been_dead_for_days_are_not_closed():
     site = Region().site
     site.feed(3 * DAY_S, columns=slice(4, 7), flow=0, occupancy=0, speed=np.nan)

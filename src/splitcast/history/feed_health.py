@@ -13,6 +13,7 @@ from splitcast.history.ring import NO_ROW
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.causes import CAUSE_NAMES, Cause, Causes
 from splitcast.history.screening.closures import UNDECIDED_ZEROS_S
+from splitcast.history.screening.evidence import is_multiplied
 from splitcast.history.screening.faults import MIN_STUCK_COUNT
 from splitcast.history.screening.occupancy import find_undecided_columns
 from splitcast.history.screening.rules import (
@@ -75,7 +76,7 @@ class FeedHealth:
             repeat_rates = reference.repeat_rate[(origin - interval_s) % DAY_S // HOUR_S]
             [previous] = readings.targets.read_rows(range(run_rows.start - 1, run_rows.start))
             is_constant &= (previous == run[0]) | ~(repeat_rates > MIN_DIVIDED_REPEAT_RATE)
-        observed_days = readings.get_observed_days()
+        self.observed_days = observed_days = readings.get_observed_days()
         is_stopped = IS_STOP_CAUSE[newest] & (screener.state.zero_evidence >= STOPPED_EVIDENCE)
         is_stopped &= screener.state.closed_rows == NO_ROW
         # [D] No reference shows the traffic of a detector that was dead from its first reading.
@@ -124,6 +125,8 @@ class FeedHealth:
             | self._has_only_zeros
             | (faults.is_faulty & ~faults.has_varied),
         }
+        # A refuted closure is only `stuck`, but its interval still includes a closed road.
+        self.may_be_closed |= is_stopped & (faults.closed_times == screener.state.stop_times)
         if screener.speed_causes.read_rows(run_rows[-hour_rows:]).any():
             speed_causes, has_speed = readings.read_speed_causes(run_rows[-hour_rows:])
             newest_speed = _find_newest_causes(speed_causes[::-1], has_speed[::-1])
@@ -176,6 +179,19 @@ class FeedHealth:
         has_forecast = ~self._flags["no_readings"]
         is_stale = self._flags["stale"] & has_forecast
         return is_stale if 2 * is_stale.sum() > has_forecast.sum() else None
+
+    def find_multiplied_columns(self) -> Booleans | None:
+        """Return [D]: the detectors of a followed shift of flow that is arithmetic, if any."""
+        readings, disruption = self._readings, self.disruptions.get("flow")
+        if disruption is None or not disruption.is_site_wide:
+            return None
+        shift, is_shifted = readings.get_shifts()["flow"], disruption.is_shifted
+        rows = range(shift.first_row, self.readings_end // readings.grid.interval_s)
+        is_counted = is_shifted & ~readings.screener.state.faults.is_faulty
+        if shift.is_explained or not rows:
+            return None
+        is_proven = is_multiplied(readings.targets, rows, shift.get_offset(), is_counted)
+        return is_shifted if is_proven else None
 
     @property
     def needs_neighbors(self) -> bool:

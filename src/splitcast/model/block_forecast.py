@@ -59,6 +59,8 @@ def predict_block(
             free_speeds = round_readings(history, live.congested_speeds / CONGESTED_RATIO, "speed")
             followed = estimate_congestion(estimates.speed, CONGESTED_RATIO * free_speeds)
             congestion = np.where(is_speed_followed & (followed >= 0), followed, congestion)
+        if live.initial_jams is not None:
+            congestion = live.initial_jams.adjust_congestion(congestion, estimates.speed)
         congestion = np.where(np.isnan(estimates.speed), np.float32("nan"), congestion)
     members = {x: y.members for x, y in forecasts.items() if x not in overridden}
     return Prediction(*estimates, detector_flags, congestion, {block_id: members}, closed)

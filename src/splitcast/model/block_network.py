@@ -16,7 +16,9 @@ from splitcast.model import network
 from splitcast.model.correlations import build_pairs, create_sums
 from splitcast.model.encoder_inputs import pack_encoder_inputs
 from splitcast.model.features import Inputs, compute_interval_factors
+from splitcast.model.initial_jams import InitialJams, estimate_initial_jams
 from splitcast.model.network import MemberInputs, Weights
+from splitcast.model.packed_rows import HAS_READING_ROWS
 from splitcast.model.reading_digests import compute_recent_digests
 from splitcast.model.samples import SampleReader
 from splitcast.model.site_layout import BlockLayout
@@ -44,6 +46,7 @@ class BlockInputs:
     quantities: dict[Quantity, QuantityInputs]  # the target, and speed if the readings have it
     congested_speeds: Floats | None  # [D] the speed under which a detector is congested
     is_congested: Booleans  # [D] in the newest bin
+    initial_jams: InitialJams | None = None
     # The newest forecast of each kind from these inputs, with the key of its other inputs.
     results: dict[object, tuple[object, Any]] = field(default_factory=dict)
 
@@ -112,10 +115,15 @@ class BlockNetwork:
     def read_live_inputs(self, history: History, origin: int) -> BlockInputs:
         reader, quantities = self.get_reader(history), {}
         recent_digests = compute_recent_digests(history, np.array([origin]))
+        is_multiplied = history.get_health(origin).find_multiplied_columns()
         for quantity in list_quantities(history.parameters.target, history.has_quantity("speed")):
             inputs = reader.read_live_inputs(origin, quantity)
+            packed = pack_encoder_inputs(inputs, reader.get_mean_counts(), recent_digests)
+            if quantity == "flow" and is_multiplied is not None:
+                # A neighbor would take them for traffic. Like constant readings, they are not sent.
+                packed[0, HAS_READING_ROWS.start, is_multiplied] = 0
             quantities[quantity] = QuantityInputs(
-                pack_encoder_inputs(inputs, reader.get_mean_counts(), recent_digests),
+                packed,
                 inputs.profile[0].copy(),
                 inputs.unit[0],
                 inputs.has_reading[0].any(axis=0) | inputs.day_priors[0].any(axis=0),
@@ -125,9 +133,12 @@ class BlockNetwork:
         if "speed" not in quantities:
             is_congested = np.zeros(len(history.detector_ids), np.bool_)
             return BlockInputs(reader, origin, quantities, None, is_congested)
-        limits = CONGESTED_RATIO * reader.get_levels("speed").highs
+        free_speeds = reader.get_levels("speed").highs
+        limits = CONGESTED_RATIO * free_speeds
         is_congested = history.read_means(np.array([origin]), "speed")[0] < limits
-        return BlockInputs(reader, origin, quantities, limits, is_congested)
+        closeness = self.closeness[-1, : len(limits)]  # in either direction, without the slots
+        jams = estimate_initial_jams(history, origin, free_speeds, closeness)
+        return BlockInputs(reader, origin, quantities, limits, is_congested, jams)
 
 
 def list_quantities(target: Quantity, has_speed: bool = True) -> tuple[Quantity, ...]:

@@ -16,6 +16,7 @@ COUNTING_PERIODS_S = (30, 60, 300, 900, 3600)  # that feeds state counts or rate
 # Between a shift and the unit factor that explains it. Multiples of a larger factor are rarer.
 MAX_RISE_ERROR, MAX_DROP_ERROR = math.log(2), math.log(1.4)
 MIN_MULTIPLE_SHARE = 0.85
+MAX_WHOLE_SHARE = 0.7  # of counts that have been divided
 MIN_MULTIPLE_NATS = 12.0  # negative log probability that so many counts are multiples by chance
 MAX_PROOF_ROWS = 16
 MIN_LEARNED_HOURS = 12  # of multiples that are normal for a feed
@@ -98,6 +99,22 @@ def has_unit_factor(values: Floats, interval_s: int) -> bool:
     return any(has_whole_values(counts / x) and _is_proof(counts, x) for x in factors)
 
 
+def is_multiplied(flows: Ring, rows: range, offset: float, is_selected: Booleans) -> bool:
+    """Return whether the counts of is_selected [D] are multiplied in rows, which are of a shift.
+
+    Whole counts have then become fractions, or multiples of a whole factor near the offset.
+    """
+    spans = range(rows.start - MAX_PROOF_ROWS, rows.start), rows[-MAX_PROOF_ROWS:]
+    before, counts = (flows.read_rows(span)[:, is_selected] for span in spans)
+    if not (len(counts := counts[counts > 0]) and has_whole_values(before)):
+        return False
+    factors = range(2, round(math.exp(offset)) + 2)
+    return _compute_whole_share(counts) < MAX_WHOLE_SHARE or any(
+        has_whole_values(counts / x) and _is_proof(counts, x) and not has_whole_values(before / x)
+        for x in factors
+    )
+
+
 def has_whole_values(values: Floats) -> bool:
     """Return whether some values are above 0, and nearly all of those are integers."""
     values = values[values > 0]
@@ -150,7 +167,7 @@ def _is_proof(multiples: Floats, factor: float) -> bool:
     """Return whether whole counts are unlikely to be these multiples of factor by chance."""
     if factor > 1:
         return len(multiples) * MIN_MULTIPLE_SHARE * math.log(factor) >= MIN_MULTIPLE_NATS
-    return _compute_whole_share(multiples) < 0.7
+    return _compute_whole_share(multiples) < MAX_WHOLE_SHARE
 
 
 def _compute_whole_share(values: Floats) -> float:
