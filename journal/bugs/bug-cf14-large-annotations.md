@@ -12,3 +12,7 @@ later closure took 4.8 s. Ending that needs changes item by item, in the commit 
 
 Test: `tests/site/test_replica.py::test_slow_plan_of_a_change_does_not_block_the_event_loop`, and the expected failure
 `tests/site/test_configuration_files.py::test_large_annotations_are_encoded_within_two_seconds`.
+
+Since then the file is parsed by rtoml instead of tomllib, once per change instead of up to four times, and written by rtoml too. For 500,000 detector ids, parsing takes 0.15 s instead of 1.4 s,
+and writing 0.05 s instead of 0.94 s. A change still handles the whole file. The expected failure now asserts that, since the former one's time limit had become a matter of the machine's speed:
+`tests/replica/test_documents.py::test_new_annotation_parses_little_of_the_others`.

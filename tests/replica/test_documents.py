@@ -3,12 +3,14 @@
 import random
 import re
 import shutil
-import signal
 import tomllib
 from datetime import UTC, datetime
+from random import Random
 from unittest.mock import Mock
 
+import msgspec
 import pytest
+import rtoml
 from click.testing import CliRunner
 from msgspec.structs import replace
 
@@ -24,8 +26,10 @@ from splitcast.replication import configuration as configuration_module
 from splitcast.server.configuration_loader import ConfigurationLoader
 from splitcast.settings.annotations import (
     Annotation,
+    AnnotationList,
     decode_annotations,
     encode_annotations,
+    insert_annotations,
     read_annotations,
 )
 from splitcast.settings.site_configuration import load_site_configuration, read_settings
@@ -275,22 +279,39 @@ def test_elected_replica_reports_that_it_cannot_train_with_an_invalid_key(site):
     assert not ReplicaRole(channel, Mock(), Mock(), Mock(), Mock())._can_start_engine(configuration)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="CF14: each change rewrites the file")
-def test_large_annotations_are_encoded_within_two_seconds():
+@pytest.mark.parametrize(
+    "max_share",
+    [
+        1,
+        pytest.param(
+            0.5,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="CF14: each change rewrites the file"
+            ),
+        ),
+    ],
+)
+def test_new_annotation_parses_little_of_the_others(monkeypatch, max_share):
     (annotation,) = decode_annotations(ANNOTATION.format("event").encode())
     detector_ids = tuple(f"detector-{index}" for index in range(5000))
-    annotations = [replace(annotation, id=str(x), detectors=detector_ids) for x in range(1000)]
+    content = encode_annotations([replace(annotation, id="large", detectors=detector_ids)])
+    monkeypatch.setattr("rtoml.loads", loads := Mock(wraps=rtoml.loads))
+    monkeypatch.setattr("tomllib.loads", None)  # which is 7 times slower
+    assert len(decode_annotations(insert_annotations(content, [annotation], annotation.start))) == 2
+    assert sum(len(call.args[0]) for call in loads.call_args_list[:-1]) <= max_share * len(content)
 
-    def raise_timeout(*_):
-        raise TimeoutError
 
-    previous_handler = signal.signal(signal.SIGVTALRM, raise_timeout)
-    signal.setitimer(signal.ITIMER_VIRTUAL, 2)
-    try:
-        decode_annotations(encode_annotations(annotations))
-    finally:
-        signal.setitimer(signal.ITIMER_VIRTUAL, 0)
-        signal.signal(signal.SIGVTALRM, previous_handler)
+def test_any_note_and_detector_id_is_read_back(tmp_path):
+    (annotation,), choice = decode_annotations(ANNOTATION.format("event").encode()), Random(0)
+    texts = ["".join(choice.choices("a \"'\\\r\n\t\0\x7fü\ufeff#", k=x % 7)) for x in range(900)]
+    expected = tuple(
+        replace(annotation, id=f"{index:03}", note=text, detectors=(text,))
+        for index, text in enumerate(texts)
+    )
+    (tmp_path / "annotations.toml").write_bytes(content := encode_annotations(expected))
+    assert decode_annotations(content) == read_annotations(tmp_path) == expected
+    assert msgspec.convert(msgspec.toml.decode(content), AnnotationList).annotations == expected
+    assert decode_annotations(encode_annotations([])) == ()
 
 
 def test_annotations_with_one_id_both_stay():

@@ -6,12 +6,13 @@ from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
+import rtoml
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from splitcast.errors import InputError
 from splitcast.region.documents import get_document_directory
-from splitcast.system.files import read_toml
+from splitcast.system.files import parse_toml, read_toml
 
 ANNOTATIONS_FILE = "annotations.toml"
 ANNOTATIONS_VERSION = 2
@@ -58,11 +59,11 @@ def insert_annotations(
     Above MAX_ANNOTATIONS, the oldest closures and events that ended before `expiry` are removed.
     `content` must have `replaced_id`, or else `annotations`, as it does when a request is repeated.
     """
-    ids = {item.id for item in decode_annotations(content)}
-    if replaced_id and (replaced_id in ids or annotations[0].id not in ids):
-        content = remove_annotation(content, replaced_id)
-        ids.remove(replaced_id)
     stored = decode_annotations(content)
+    ids = {item.id for item in stored}
+    if replaced_id and (replaced_id in ids or annotations[0].id not in ids):
+        stored = _exclude_annotation(stored, replaced_id)
+        ids.remove(replaced_id)
     kept = [*stored, *(item for item in annotations if not find_annotation(stored, item))]
     expired = [item for item in kept if item.id in ids and item.end and item.end < expiry]
     for item in expired[: max(len(kept) - MAX_ANNOTATIONS, 0)]:
@@ -81,20 +82,25 @@ def find_annotation(stored: Sequence[Annotation], annotation: Annotation) -> Ann
 
 def remove_annotation(content: bytes, annotation_id: str) -> bytes:
     """Return the file's content without that annotation."""
-    annotations = decode_annotations(content)
+    return encode_annotations(_exclude_annotation(decode_annotations(content), annotation_id))
+
+
+def _exclude_annotation(
+    annotations: Sequence[Annotation], annotation_id: str
+) -> tuple[Annotation, ...]:
     if all(item.id != annotation_id for item in annotations):
         raise InputError(f"no annotation has the id {annotation_id!r:.100}")
-    return encode_annotations([item for item in annotations if item.id != annotation_id])
+    return tuple(item for item in annotations if item.id != annotation_id)
 
 
 def decode_annotations(content: bytes) -> tuple[Annotation, ...]:
     try:
-        return msgspec.convert(msgspec.toml.decode(content), AnnotationList).annotations
-    except (msgspec.DecodeError, UnicodeError) as error:
+        return msgspec.convert(parse_toml(content, ANNOTATIONS_FILE), AnnotationList).annotations
+    except msgspec.DecodeError as error:
         raise InputError(f"{ANNOTATIONS_FILE}: {error}") from error
 
 
 def encode_annotations(annotations: Sequence[Annotation]) -> bytes:
     ordered = tuple(sorted(annotations, key=lambda item: (item.start, item.id)))
     # Times are written as strings, which every TOML parser reads alike.
-    return msgspec.toml.encode(msgspec.to_builtins(AnnotationList(annotations=ordered)))
+    return rtoml.dumps(msgspec.to_builtins(AnnotationList(annotations=ordered))).encode()

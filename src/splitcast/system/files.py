@@ -107,6 +107,16 @@ def sync_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
+def parse_toml(content: bytes, name: str) -> dict[str, object]:
+    try:
+        # rtoml is 7 times faster than tomllib, but keeps CRLF in strings such as certificates.
+        document = rtoml.loads(decode_text(content, name).replace("\r\n", "\n"))
+    except rtoml.TomlParsingError as error:
+        raise InputError(f"{name}: {error}") from error
+    # rtoml's datetimes have a tzinfo that cannot be pickled, so they are converted from text.
+    return dict(msgspec.to_builtins(document))
+
+
 def read_toml(
     path: Path,
     document_type: type[Document],
@@ -117,19 +127,17 @@ def read_toml(
 ) -> Document:
     """Read any format up to `format_version`, since each has only added keys or values."""
     try:
-        # rtoml is 7 times faster than tomllib, but keeps CRLF in strings such as certificates.
-        document = rtoml.loads(decode_text(path.read_bytes(), str(path)).replace("\r\n", "\n"))
+        document = parse_toml(path.read_bytes(), str(path))
         if document.get("format_version", 1) not in range(1, format_version + 1):
             raise InputError(
                 f"{path} has format_version {document['format_version']}; "
                 f"this version of splitcast reads up to format_version {format_version}"
             )
         document = {key: value for key, value in document.items() if key not in obsolete_keys}
-        # rtoml's datetimes have a tzinfo that cannot be pickled, so they are converted from text.
-        return msgspec.convert(defaults | msgspec.to_builtins(document), document_type)
+        return msgspec.convert(defaults | document, document_type)
     except OSError as error:
         raise InputError(f"cannot read {path}: {error.strerror}") from error
-    except (rtoml.TomlParsingError, msgspec.MsgspecError) as error:
+    except msgspec.MsgspecError as error:
         raise InputError(f"{path}: {error}") from error
 
 
