@@ -22,6 +22,8 @@ Messages under 32 KB need no system call but one check per 32 KB. A receiver ack
 | Now, Reno | 2 of 2, in 17 s each | 0 | 0 of 1,347 | 0 of 195 |
 | Now, CUBIC | 2 of 2, in 16 and 18 s | 0 | 0 of 1,363 | 0 of 201 |
 
+**Snapshots** aim at 0.03 s instead. The clients' window grows only below a delay of 0.1 s, so a snapshot at 0.2 s still throttled clients that do not use the link (QO1).
+
 **Wrong guess.** With the queue on the sender's own interface, the old code passed too. Linux limits what one socket has in a local queue, so the queue must be behind a router.
 
 **Cost.** A large message after 5 s without one needs a round per doubling: 5 rounds for 1 MB, each of at least 1 ms or one round trip.

@@ -11,6 +11,7 @@ import uvloop
 from splitcast.replica import paced_writer
 from splitcast.replica.link import ReplicaLink
 from splitcast.replica.paced_writer import Delivery, PacedWriter
+from splitcast.replica.uplink_monitor import WINDOW_S
 
 MAX_QUEUE_DELAY_S = 0.4  # which tests/replication/test_simulator.py shows to cause no election
 PACKET_BYTES = 1448
@@ -119,3 +120,25 @@ def test_link_paces_its_frames_and_sends_the_rest_when_it_is_closed():
         server.close()
 
     uvloop.run(asyncio.wait_for(send_frames(), 60))
+
+
+@pytest.mark.parametrize(
+    "max_delay_s",
+    [
+        paced_writer.BACKGROUND_DELAY_S,
+        pytest.param(
+            paced_writer.MAX_DELAY_S,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="QO1: entries do not give way to clients"
+            ),
+        ),
+    ],
+)
+def test_transfer_lets_the_window_of_clients_grow(monkeypatch, max_delay_s):
+    """That window needs two probes, and so grows only below half of WINDOW_S."""
+    connection = Connection(uplink := Uplink(monkeypatch, 625_000, 0.001))
+    connection.writer.max_delay_s = max_delay_s
+    connection.writer.write_data(bytes(3_000_000))
+    uplink.run_timers()
+    assert uplink.queue_end - 100 < 1.05 * 3_000_000 / 625_000
+    assert uplink.max_delay_s < WINDOW_S / 2

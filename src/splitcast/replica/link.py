@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from splitcast.errors import InputError
 from splitcast.http.send_window import count_unacknowledged_bytes
 from splitcast.replica.keys import Chain, decode_chain
-from splitcast.replica.paced_writer import Delivery, PacedWriter
+from splitcast.replica.paced_writer import BACKGROUND_DELAY_S, Delivery, PacedWriter
 from splitcast.replication.configuration import Position
 from splitcast.replication.messages import Append, Entry, LeaseGrant, Message, Step
 from splitcast.settings.replica_settings import ReplicaSettings
@@ -95,6 +95,10 @@ class ReplicaLink(asyncio.Protocol):
     def set_delivery_timeout(self, timeout_s: float) -> None:
         """It also limits how long the peer may leave its receive window closed."""
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * timeout_s))
+
+    def lower_priority(self) -> None:
+        """Use only the part of the uplink that clients and entries leave."""
+        self._writer.max_delay_s = BACKGROUND_DELAY_S
 
     def connection_lost(self, error: Exception | None) -> None:
         self._error = ConnectionResetError(str(error or "the connection was closed"))

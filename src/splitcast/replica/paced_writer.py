@@ -18,6 +18,8 @@ MAX_GROWTH_FACTOR = 2
 # A follower's lease needs two messages through the queue in 0.5 s. Responses to clients cause a
 # shorter delay, so they do not displace this connection.
 MAX_DELAY_S = 0.2
+# A transfer that gives way to clients. A longer delay would keep their window from growing.
+BACKGROUND_DELAY_S = 0.03
 ROUND_TRIP_FACTOR = 1.25  # a round ends with the poll after its acknowledgment
 MIN_POLL_PERIOD_S, POLLS_PER_ROUND_TRIP = 0.001, 8
 MAX_POLL_PERIOD_S = 0.025
@@ -49,6 +51,7 @@ class PacedWriter:
         on_drained: Callable[[], object],
     ) -> None:
         self.queued_byte_count = 0
+        self.max_delay_s = MAX_DELAY_S
         self.is_paused = False  # the transport's buffer is full
         self._transport, self._on_drained = transport, on_drained
         self._read_delivery = read_delivery
@@ -106,7 +109,7 @@ class PacedWriter:
 
     def _scale_window(self, ended: _Round, delivery: Delivery) -> None:
         """It grows only halfway to the target, since other connections may grow with it."""
-        target_s = ROUND_TRIP_FACTOR * delivery.min_round_trip_s + MAX_DELAY_S
+        target_s = ROUND_TRIP_FACTOR * delivery.min_round_trip_s + self.max_delay_s
         round_trip_s = delivery.min_round_trip_s + delivery.queueing_delay_s
         factor = target_s / max(round_trip_s, ended.duration_s, MIN_POLL_PERIOD_S)
         if factor < 1:

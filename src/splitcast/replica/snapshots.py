@@ -197,6 +197,7 @@ class SnapshotTransfer:
 
     async def _serve_snapshot(self, link: ReplicaLink) -> None:
         link.set_delivery_timeout(BLOCK_TIMEOUT_S)
+        link.lower_priority()
         request = await asyncio.wait_for(link.read_record(_Request), BLOCK_TIMEOUT_S)
         async with _start_process("send", self._store_directory) as process:
             creation = asyncio.ensure_future(self._create_offer(request, process))
