@@ -1,6 +1,7 @@
 """`replica add` and `replica remove` beside other commands, and after failures."""
 
 import shutil
+from contextlib import closing
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -20,6 +21,7 @@ from splitcast.settings.replica_settings import ReplicaSettings, read_replica_se
 from splitcast.settings.site_configuration import read_settings, write_settings
 from splitcast.storage.common.lock import is_site_running, lock_site_directory
 from splitcast.storage.readings.store import ReadingStore
+from splitcast.storage.steps.checkpoints import CheckpointStore
 from tests.support.cluster import (
     create_region,
     create_two_site_region,
@@ -131,3 +133,13 @@ def test_forced_recovery_of_a_replica_without_a_log_names_the_missing_step(tmp_p
         run_command(*arguments)
         site.start_replicas(first)
         wait_until_mode(first, "local_only")
+
+
+def test_first_addition_waits_until_a_restored_site_serves(directory, tmp_path):
+    with closing(CheckpointStore(directory / "state")) as checkpoints:
+        checkpoints.mark_restored()
+    options = "--host", "127.0.0.1", "--base-port", reserve_ports(4)
+    with lock_site_directory(directory), lock_site_directory(directory / "state"):  # as if running
+        result = run_command("replica", "add", directory, tmp_path / "r2", *options, check=False)
+    assert "was restored and it does not serve" in result.stderr
+    assert read_replica_settings(directory) is None

@@ -15,6 +15,7 @@ from splitcast.admin.document_editing import edit_site
 from splitcast.admin.replica_directory import convert_site, copy_replica, recover_replica
 from splitcast.admin.site_directory import update_card, write_api_identity
 from splitcast.cli.options import NEW_DIRECTORY, PORT, directory_argument, json_option
+from splitcast.engine.checkpoint import Provenance
 from splitcast.errors import InputError, OutdatedSiteError, SplitcastError
 from splitcast.region.manifest_file import MAX_REPLICA_ADDRESSES, validate_host
 from splitcast.region.membership import CARD_FILE, read_card
@@ -39,6 +40,7 @@ from splitcast.settings.site_files import lock_site_files
 from splitcast.storage.common.lock import is_site_running
 from splitcast.storage.readings.store import ReadingStore
 from splitcast.storage.readings.store_format import require_current_format
+from splitcast.storage.steps.checkpoints import CheckpointStore
 
 MAX_LAG_ENTRY_COUNT = 4  # 2 s of steps
 
@@ -89,6 +91,7 @@ def add_replica(
             interval_s = configuration.manifest.parameters.interval_s
             with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
                 require_current_format(store)
+            _require_saved_state(configuration.state_directory)
             validate_host(
                 first_host := first_host or configuration.manifest.sites[configuration.site_id].host
             )
@@ -266,6 +269,17 @@ def _read_settings(directory: Path) -> ReplicaSettings:
     if (settings := read_replica_settings(directory)) is None:
         raise InputError(f"the site in {directory} has no replicas; see `splitcast replica add`")
     return settings
+
+
+def _require_saved_state(state_directory: Path) -> None:
+    """Each replica would copy the lost or restored state, and need `site force-recovery`."""
+    with closing(CheckpointStore(state_directory, allows_read_only=True)) as checkpoints:
+        provenance = checkpoints.load().provenance
+    if provenance in (Provenance.LOST, Provenance.RESTORED):
+        raise InputError(
+            f"nothing was changed, because the site's state was {provenance} and it does not serve "
+            "yet; follow the remedy of `site doctor`, and add replicas once it serves"
+        )
 
 
 def _check_port(listen_host: str, advertised_host: str, port: int) -> None:

@@ -59,3 +59,5 @@ def force_recovery(site_directory: Path) -> None:
         f"clock, which shows {format_timestamp(int(time.time()))}; if that is wrong, correct it "
         "before the start."
     )
+    if read_replica_settings(site_directory):
+        click.echo("Run this command on each voter, since any of them may become the trainer.")
