@@ -246,9 +246,9 @@ class FakeBackend(SubmissionObserver):
     @cached_property
     def reading_service(self):
         """Tests may replace `store_post` at any time."""
-        store = SimpleNamespace(interval_s=60)
+        store = SimpleNamespace(interval_s=60, get_transaction_span_s=lambda _: 86_400)
         service = ReadingService(store, None, lambda _: OperationResult(), self)
-        service._post_writer = self
+        service._post_writer, service._match_first_attempt = self, lambda *_: None
         return service
 
     def observe_submission(self, submission):

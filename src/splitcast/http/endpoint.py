@@ -24,6 +24,8 @@ Body = TypeVar("Body")
 # main: in an extra server, an endpoint that the main server answers.
 # Each but the first has a bounded queue and a timeout.
 Thread = Literal["loop", "server", "query", "ingest", "main"]
+# An ingest handler returns it to be called again with `Request.is_bulk`. No client gets it.
+BULK_RESULT = b"HTTP/1.1 307 Temporary Redirect\r\n\r\n"
 
 
 @dataclass(frozen=True, slots=True)

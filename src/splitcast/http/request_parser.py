@@ -46,6 +46,7 @@ class Request:
         "headers",
         "hold",
         "is_abandoned",
+        "is_bulk",
         "job_id",
         "keep_alive",
         "method",
@@ -71,6 +72,7 @@ class Request:
         self.grant: Grant | None = None  # set once its token is verified
         self.has_waited = False  # its client may have turned to another replica
         self.attempt_count = 0  # computations of its response from a forecast
+        self.is_bulk = False  # it is a post that has the timeout of large ones
         self.job_id = 0  # by which a replica's worker refers to it
         self.queue_time: float | None = None  # at which it entered its first job queue
         # These are not sent to another process. Only a request for a change has a client.

@@ -4,6 +4,7 @@ A running site's worker has one for posts and pulls. `site import` creates one i
 They differ only in the functions that apply and preview an operation, and in their observer.
 """
 
+import secrets
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
@@ -18,7 +19,15 @@ from splitcast.schema.readings import ReadingBlock, ReadingParts
 from splitcast.storage.readings.changes import ChangePlanner, OperationWriter, run_operations
 from splitcast.storage.readings.operations import OperationResult
 from splitcast.storage.readings.post_writer import PostWriter
-from splitcast.storage.readings.posts import RequestKey, plan_pull, plan_request, split_contents
+from splitcast.storage.readings.posts import (
+    RequestKey,
+    match_first_attempt,
+    plan_pull,
+    plan_request,
+    select_operation_span,
+    split_contents,
+    split_spans,
+)
 from splitcast.storage.readings.pulled import Pull, select_changed_values
 from splitcast.storage.readings.source_state import SavedSource, read_saved_source
 from splitcast.storage.readings.store import ReadingStore
@@ -70,7 +79,8 @@ class ReadingService:
     def preview_post(self, readings: ParsedReadings, key: RequestKey | None) -> OperationResult:
         """Return the counts of `store_post`. The sums of complete parts stand for those parts."""
         if key and self._is_key_used(key):
-            operations = plan_request(create_submission(readings).contents, key)
+            posted = create_submission(readings).contents
+            operations = plan_request(posted, self._match_first_attempt(posted, key) or key)
             results = list(map(self._previewer, operations))
             return replace(results[-1], is_superseded=any(item.is_superseded for item in results))
         contents: list[ReadingBlock | ReadingParts] = [*readings.blocks.load_blocks()]
@@ -78,11 +88,20 @@ class ReadingService:
         operations = plan_request(list(split_contents(contents, readings.interval_s)))
         return run_operations(self._previewer, operations)
 
+    def is_bulk_post(self, submission: Submission) -> bool:
+        """Return whether it rewrites too many chunks for one operation."""
+        return self._select_span(submission) > 0
+
     def store_post(
         self, submission: Submission, key: RequestKey | None, arrival_time: float
     ) -> OperationResult:
         self.observer.observe_submission(submission)
-        result = self._post_writer.store_post(submission.contents, key, arrival_time)
+        if span_s := self._select_span(submission):
+            key = (key or RequestKey(secrets.token_hex(16)))._replace(span_s=span_s)
+        contents = submission.contents
+        result = self._post_writer.store_post(contents, key, arrival_time)
+        if result.is_conflict and key and (key := self._match_first_attempt(contents, key)):
+            result = self._post_writer.store_post(contents, key, arrival_time)
         if not result.is_conflict:
             self.observer.observe_result(submission, result)
         return result
@@ -107,7 +126,8 @@ class ReadingService:
         submission, result = submission._replace(contents=contents), OperationResult()
         if contents or submission.posted_rows.has_unaligned_rows(self._store.interval_s):
             self.observer.observe_submission(submission)
-        for operation in plan_pull(contents, pull):
+        pieces = list(split_spans(contents, self._select_span(submission)))
+        for operation in plan_pull(pieces, pull):
             if (operation_result := self._writer(operation)).is_conflict:
                 return operation_result
             result += operation_result
@@ -137,7 +157,19 @@ class ReadingService:
 
     def _is_key_used(self, key: RequestKey) -> bool:
         with self._store.open_records() as records:
-            return any(map(records.read_request, filter(None, key)))
+            request_ids = filter(None, (key.request_id, key.former_request_id))
+            return any(map(records.read_request, request_ids))
+
+    def _match_first_attempt(
+        self, contents: list[ReadingParts], key: RequestKey
+    ) -> RequestKey | None:
+        with self._store.open_records() as records:
+            request = records.read_request(key.request_id)
+        return match_first_attempt(contents, key, request.rows_digest) if request else None
+
+    def _select_span(self, submission: Submission) -> int:
+        span_s = self._store.get_transaction_span_s(len(submission.detector_ids))
+        return select_operation_span(submission.contents, span_s)
 
 
 def create_submission(readings: ParsedReadings) -> Submission:

@@ -10,7 +10,7 @@ import msgspec
 
 from splitcast.http.authentication import Grant, Permission, TokenVerifier
 from splitcast.http.cors import encode_cors_headers, encode_options_response
-from splitcast.http.endpoint import Endpoint, Retry, ServerCall
+from splitcast.http.endpoint import BULK_RESULT, Endpoint, Retry, ServerCall
 from splitcast.http.job_queue import JobQueue, JobResult, StartJob
 from splitcast.http.large_response import LargeResponse, RowStore
 from splitcast.http.limits import ApiCounters
@@ -135,6 +135,8 @@ class Router:
             response = self.run_endpoint(request)
             if isinstance(response, Retry) and request.grant:
                 request.grant.return_request()
+            if isinstance(response, asyncio.Future) and request.path == b"/v1/readings":
+                return asyncio.ensure_future(self._follow_post(response, request))
             return response
         except Exception as error:
             return encode_error_response(error)
@@ -226,14 +228,26 @@ class Router:
             start_job = cast(StartJob, partial(endpoint.handler, ServerCall(request)))
         request.raw_bytes = b""
         ratio = ASSUMED_GZIP_RATIO if _is_compressed(request) else 1  # only the worker decompresses
-        is_bulk = ratio * len(request.body or b"") > MAX_LIVE_BODY_BYTES
+        request.is_bulk |= ratio * len(request.body or b"") > MAX_LIVE_BODY_BYTES
         is_export = request.path == b"/v1/archive" and b"format=csv" in request.query.split(b"&")
-        queue = self._queues["export" if is_export else "bulk" if is_bulk else endpoint.thread]
+        name = "export" if is_export else "bulk" if request.is_bulk else endpoint.thread
         client = request.headers.get(b"authorization") if request.grant else None
         now = read_monotonic()
         request.queue_time = request.queue_time or now
         elapsed_s = now - request.queue_time
-        return queue.submit_job(start_job, request.get_memory_bytes(), client, elapsed_s)
+        byte_count = request.get_memory_bytes()
+        return self._queues[name].submit_job(start_job, byte_count, client, elapsed_s)
+
+    async def _follow_post(self, job: asyncio.Future[JobResult], request: Request) -> JobResult:
+        """Only the worker can tell that a small post writes too much for the live timeout."""
+        if (result := await job) != BULK_RESULT:
+            return result
+        request.is_bulk = True
+        try:
+            job = self._submit_job(self._find_endpoint(request), request)
+        except HttpError as error:
+            return encode_error_response(error)
+        return await job
 
     def _build_file_endpoints(self) -> list[Endpoint]:
         readers = {"/": read_static_response, "/openapi.json": self._get_openapi_document}

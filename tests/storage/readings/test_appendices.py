@@ -135,3 +135,12 @@ def test_repetition_and_correction_are_appended_and_can_be_undone(store):
     for change, expected in zip(reversed(store.list_changes()), (5, 101), strict=True):
         run_operations(store.apply_operation, ChangePlanner(store, 1).plan_reversal(change, True))
         assert get_cells(*store.read_blocks())[0, "b"] == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="QO2: each chunk is rewritten")
+def test_repeated_rows_of_dead_detectors_rewrite_no_chunk(tmp_path, monkeypatch):
+    monkeypatch.setattr(appendices, "MIN_CHUNK_BYTES", 0)
+    with closing(ReadingStore(tmp_path, 60)) as store:
+        store.write_block(create_block(range(320), DETECTOR_IDS, flow=1), imported=False)
+        store.write_block(create_block(range(0, 320, 32), "a", flow=1), imported=False)
+        assert count_appendices(store) == 10

@@ -3,7 +3,7 @@
 import json
 import random
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 from io import BytesIO
 from itertools import permutations
 from types import SimpleNamespace
@@ -16,6 +16,7 @@ from splitcast.errors import ReplicaUnavailableError
 from splitcast.http.authentication import Grant
 from splitcast.http.responses import HttpError
 from splitcast.ingest.service import ReadingService
+from splitcast.schema.readings import ReadingParts
 from splitcast.storage.readings import posts
 from splitcast.storage.readings.changes import ChangePlanner, run_operations
 from splitcast.storage.readings.operations import encode_operation
@@ -52,6 +53,7 @@ class Feed:
                 grant=Grant(self.permissions),
                 query=urlencode(query).encode(),
                 arrival_time=arrival_time or time.monotonic(),
+                is_bulk=True,
             ),
             open_body=lambda: BytesIO(body.encode()),
             get_parameters=lambda: query,
@@ -301,3 +303,61 @@ def test_undo_keeps_what_a_large_repetition_has_added(feed, monkeypatch):
     for change in feed.store.list_changes():
         undo_change(feed.store, change.change_id)
     assert feed.read_flows() == {0: 1, 5: 2}
+
+
+def record_operations(feed, failing_position=None):
+    def apply_operation(operation):
+        if len(operations) == failing_position:
+            raise ReplicaUnavailableError("injected")
+        operations.append(operation)
+        return feed.store.apply_operation(operation)
+
+    operations, store = [], feed.store
+    feed.backend.reading_service = ReadingService(store, apply_operation, store.preview_operation)
+    return operations
+
+
+SPREAD_ROWS = [(-160 * index, 10 + index) for index in range(12)]  # one in each chunk
+
+
+def test_narrow_post_at_a_large_site_writes_few_chunks_at_once_and_the_newest_first(
+    feed, monkeypatch
+):
+    monkeypatch.setattr(feed.store, "get_transaction_span_s", lambda _: feed.store.chunk_span_s)
+    operations = record_operations(feed)
+    assert feed.post_rows(SPREAD_ROWS, source_interval="300")["accepted"] == 12
+    assert [len(item.block.timestamps) for item in operations] == [1] * 12
+    assert START in [item.block.timestamps[0] for item in operations[:2]]
+    assert feed.read_flows() == dict(SPREAD_ROWS)
+
+
+@pytest.mark.parametrize("chunk_counts", [(1, 1), (1, 2), (1, 45), (45, 1)])
+@pytest.mark.parametrize("failing_position", [None, 3])
+def test_repetition_is_split_like_its_first_attempt(
+    feed, monkeypatch, chunk_counts, failing_position
+):
+    for chunk_count, position in zip(chunk_counts, (failing_position, None), strict=True):
+        span_s = chunk_count * feed.store.chunk_span_s
+        monkeypatch.setattr(feed.store, "get_transaction_span_s", lambda _, span_s=span_s: span_s)
+        record_operations(feed, position)
+        with suppress(ReplicaUnavailableError):
+            feed.post_rows(SPREAD_ROWS, b"key", source_interval="300")
+        record_operations(feed)
+        if feed.read_flows()[0] == 10:
+            feed.post_rows([(0, 99)], source_interval="300")
+    assert feed.read_flows() == dict(SPREAD_ROWS) | {0: 99}
+    assert feed.post_rows(SPREAD_ROWS, b"key", source_interval="300", dry_run="true")["superseded"]
+    assert_conflict(feed, SPREAD_ROWS[1:], b"key", source_interval="300")
+
+
+def test_repetition_after_the_ids_were_qualified_is_no_conflict(feed):
+    def store_flow(detector_id, flow):
+        contents = [ReadingParts(0, create_block([0], (detector_id,), flow=flow))]
+        submission = SimpleNamespace(contents=contents, detector_ids=(detector_id,))
+        return feed.backend.reading_service.store_post(submission, posts.RequestKey("key"), 0)
+
+    store_flow("a", 1)
+    version = feed.store.get_version()
+    assert not store_flow("north/a", 1).is_conflict
+    assert store_flow("north/a", 2).is_conflict and store_flow("north/b", 1).is_conflict
+    assert feed.store.get_version() == version

@@ -12,7 +12,13 @@ from msgspec.structs import asdict, replace
 
 from splitcast.schema.readings import ReadingBlock, ReadingParts, select_detectors
 from splitcast.storage.readings.changes import plan_post
-from splitcast.storage.readings.chunks import EMPTY_BLOCK, find_readings, merge_blocks, select_rows
+from splitcast.storage.readings.chunks import (
+    EMPTY_BLOCK,
+    find_readings,
+    merge_blocks,
+    select_rows,
+    split_block,
+)
 from splitcast.storage.readings.layers import WHOLE_INTERVALS
 from splitcast.storage.readings.operations import Operation, StorePulledReadings, StoreReadings
 from splitcast.storage.readings.pulled import Pull
@@ -22,13 +28,16 @@ from splitcast.storage.readings.store import (
 )
 
 MAX_OPERATION_ROW_COUNT = 2880
+MAX_OPERATION_SPAN_COUNT = 4  # see `ReadingStore.get_transaction_span_s`
 
 
 class RequestKey(NamedTuple):
-    """What identifies the attempts of a post that has an Idempotency-Key."""
+    """What identifies the attempts of a post, and what must be equal in all of them."""
 
     request_id: str
     former_request_id: str = ""  # see StoreReadings
+    span_s: int = 0  # from `select_operation_span`
+    rows_digest: str = ""  # that of the first attempt, if the rows now have another
 
 
 def split_contents(
@@ -50,6 +59,41 @@ def split_contents(
             if not all(is_present := np.logical_or.reduce(find_readings(rows)).tolist()):
                 rows = select_detectors(rows, set(compress(rows.detector_ids, is_present)))
             yield ReadingParts(content.period_s, rows)
+
+
+def select_operation_span(contents: list[ReadingParts], transaction_span_s: int) -> int:
+    """Return the span at which `contents` must be split further, or 0.
+
+    A write costs as much as its whole chunks, even if it has only one of a site's detectors.
+    """
+    times = [item.block.timestamps for item in contents]
+    if sum(map(len, times)) <= MAX_OPERATION_SPAN_COUNT:
+        return 0
+    numbers = {number for each in times for number in (each // transaction_span_s).tolist()}
+    return transaction_span_s if len(numbers) > MAX_OPERATION_SPAN_COUNT else 0
+
+
+def split_spans(contents: list[ReadingParts], span_s: int) -> Iterator[ReadingParts]:
+    for item in contents:
+        blocks = list(split_block(item.block, span_s)) if span_s else []
+        if len(blocks) > MAX_OPERATION_SPAN_COUNT:
+            yield from (ReadingParts(item.period_s, block) for block in blocks)
+        else:
+            yield item
+
+
+def match_first_attempt(
+    contents: list[ReadingParts], key: RequestKey, rows_digest: str
+) -> RequestKey | None:
+    """Return the key with which `contents` repeat the post of `rows_digest`, if they have its rows.
+
+    Since then, the site may have qualified its detector ids, or got another number of detectors.
+    """
+    digest, _, span_s = rows_digest.partition("/")
+    unqualified = list(map(_remove_site_ids, contents))
+    if digest not in map(_compute_rows_digest, (contents, unqualified)):
+        return None
+    return key._replace(span_s=int(span_s or 0), rows_digest=rows_digest)
 
 
 def count_shared_posts(operations: Sequence[Operation], chunk_span_s: int) -> int:
@@ -83,13 +127,18 @@ def plan_request(
         or row_count * detector_count > MAX_READINGS_PER_TRANSACTION
     )
     rows_digest = _compute_rows_digest(contents) if key else ""
+    if key and key.span_s:
+        split = list(split_spans(contents, key.span_s))
+        if len(split) > len(contents) or not is_split:
+            contents = _move_newest_first(split, key.span_s)
+            is_split, rows_digest = True, f"{rows_digest}/{key.span_s}"
     key = key or RequestKey(secrets.token_hex(16) if is_split else "")
     return [
         replace(
             _plan_operation(group),
             request_id=key.request_id,
             former_request_id=key.former_request_id,
-            rows_digest=rows_digest,
+            rows_digest=key.rows_digest or rows_digest,
             is_split=is_split,
             position=position,
         )
@@ -114,6 +163,18 @@ def plan_pull(contents: list[ReadingParts], pull: Pull) -> Iterator[StorePulledR
             update=update,
             records_repetitions=pull.records_repetitions,
         )
+
+
+def _move_newest_first(contents: list[ReadingParts], span_s: int) -> list[ReadingParts]:
+    """A feed may send the last reading of each dead detector with its live readings."""
+    newest = max(item.block.timestamps.item(-1) for item in contents) // span_s
+    return sorted(contents, key=lambda item: item.block.timestamps.item(-1) // span_s < newest - 1)
+
+
+def _remove_site_ids(content: ReadingParts) -> ReadingParts:
+    block = content.block
+    ids = tuple(name.partition("/")[2] or name for name in block.detector_ids)
+    return ReadingParts(content.period_s, ReadingBlock(block.timestamps, ids, block.values))
 
 
 def _compute_rows_digest(contents: list[ReadingParts]) -> str:

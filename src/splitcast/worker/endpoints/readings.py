@@ -9,7 +9,7 @@ import orjson
 import xxhash
 
 from splitcast.errors import InputError, SplitcastError
-from splitcast.http.endpoint import Endpoint
+from splitcast.http.endpoint import BULK_RESULT, Endpoint
 from splitcast.http.responses import HttpError, encode_response
 from splitcast.ingest.request import ReadingsQuery, parse_readings_request
 from splitcast.ingest.samples.report import ParsedReadings
@@ -30,7 +30,10 @@ def post_readings(call: Call) -> bytes:
     if readings.dry_run:
         result = service.preview_post(readings, key)
     else:
-        result = service.store_post(create_submission(readings), key, call.request.arrival_time)
+        submission = create_submission(readings)
+        if service.is_bulk_post(submission) and not call.request.is_bulk:
+            return BULK_RESULT
+        result = service.store_post(submission, key, call.request.arrival_time)
         with suppress(SplitcastError, OSError):  # the post is durable, and the next one saves them
             service.save_lane_history(lanes)
     if result.is_conflict:

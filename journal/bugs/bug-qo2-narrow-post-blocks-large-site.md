@@ -1,0 +1,20 @@
+# QO2: A small post to many chunks blocks a large site's feed
+
+State: partly fixed
+
+Found by the independent tester `surge`, a model. At 20,000 detectors, one detector's day got 503, and so did the live feed (`surge/one_detector_blocks_feed.py`).
+So did every post of a feed that repeats the last rows of 45 dead detectors (`surge/stale_rows_stop_feed.py`).
+
+**Cause.** A post was split, and got its timeout, by its own size. Its cost is that of the whole chunks which it rewrites.
+
+**Fix.** A post that touches more than four transaction spans of its site is split at those spans, with the newest first. The worker returns it to the server, which queues it as a bulk post.
+The span is part of the rows' digest, and a repetition takes it from the first attempt. Pulled readings are split alike.
+The day was then confirmed in 7 s, while live posts took at most 0.3 s. The feed's posts were confirmed in 11 to 18 s, beside another hub on three cores.
+
+**Cost.** Such a post is parsed twice, and commits once per span. Every post passes through one more task in the server.
+
+**Open.** An unchanged old row still rewrites its chunk, so a few hundred of them in different chunks exceed the bulk timeout too. Skipping it would be wrong: a repetition must outrank a redo and a delayed post.
+Appending it needs appendices for split posts and for any number of chunks, which every reader would then have to merge. That was not built.
+
+**Test.** tests/worker/endpoints/test_readings_endpoint.py: `test_narrow_post_at_a_large_site_writes_few_chunks_at_once_and_the_newest_first`, `test_repetition_is_split_like_its_first_attempt`.
+tests/http/test_job_queue.py: `test_small_post_that_writes_much_gets_the_bulk_timeout`. Expected failure: `test_repeated_rows_of_dead_detectors_rewrite_no_chunk` in tests/storage/readings/test_appendices.py.
