@@ -36,6 +36,7 @@ A suspension of the whole region has the same effect: four forecasts lacked a co
 
 **A large site takes longer.** On [several machines](../several-machines.md), each new trainer of a hub of 5,000 detectors needed 4.5 to 6.4 s from its election to its first forecast, so no step was saved for 6 to 7 s.
 The replicas served the inherited forecast meanwhile. A follower has no engine, and a new one forecasts every block before its first step ([RP56](bug-rp56-first-steps-save-null-blocks.md)). That time was not profiled.
+At 5,000 detectors with flows only, one neighbor and no requests, three elections on 3 cores were each followed by a forecast after 0.5 to 0.6 s, and the pause of the trainer by a new step after 1.4 to 1.5 s. So the size alone does not explain those times.
 With 100,000 requests/s in the region, on 0d8ca80d, two such failovers left gaps of 13 and 28 s in the training.
 
 One of 99,687 probes of the [release check on several machines](../several-machines.md) got the earlier forecast 1.2 s after its post. A lagging replica is the likely cause, but is unconfirmed, and no test has this trigger.

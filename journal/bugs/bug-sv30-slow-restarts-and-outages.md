@@ -16,6 +16,7 @@ Collected from earlier journal entries by the independent tester `known`, a mode
 A site whose disk refuses writes could serve only the step s that it reads. Take two runs in which it is cut off from its neighbors at s. In one it
 crashes at once. In the other it serves on, and then restarts from a read-only snapshot of s. Its disk, clocks and neighbors' records are the same
 in both, and serving s breaks P5 in the second, with right clocks. So it answers 503 until a commit succeeds. Replicas avoid the outage.
+If only the worker restarts, its server knows the served step, and [the new worker forecasts from it](bug-qa3-full-disks-freeze-origin.md). If the disk holds a later step whose flush failed, the last forecast stays instead.
 
 Two related defects of deploy/ were found by reading and changed, without a test on the real programs: the systemd unit stopped the
 server when the kernel killed the worker for memory, and HAProxy gave a large post 6 s instead of 60.

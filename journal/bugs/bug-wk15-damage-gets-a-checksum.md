@@ -23,6 +23,9 @@ A copy would make the whole history resident and unevictable: 13 GB instead of 5
 | 50 detectors, flows | 79, now 87 | 53, now 67 | 1.0, now 1.0 |
 | 400 detectors, flows and speeds | 180, now 300 | 81, now 277 | 1.0, now 1.3 |
 
+Three more runs of each version at 50 detectors, 100 s after a restart, gave a worker's PSS of 49 MB before and 59 to 61 MB now. So **400 such sites need about 4 GB more,** and 6 GB more of their memory cannot be evicted.
+A save, which happens every 2 hours, takes 29 ms of CPU instead of 14, and a load 20 ms instead of 5.
+
 **Test.** tests/worker/test_history_queue.py: `test_damage_to_a_mapped_file_gets_no_checksum`, `test_damaged_block_is_flagged_until_it_is_built_again` and `test_damage_to_the_files_of_a_small_site_changes_no_reading`. The script is `blocks/damage_during_run_is_kept.py`.
 
 **Independent check** of the first version, by the tester `held`, a model. The first test's case `write` was an expected failure before that version, and `none` until the second. The case of a simulated major fault is now part of `none`.

@@ -24,7 +24,7 @@ from tests.support.cluster import (
     wait_until,
     wait_until_mode,
 )
-from tests.support.replicas import wait_for_problem, wait_for_roles
+from tests.support.replicas import get_role, wait_for_problem
 
 INTERVAL_S = 10
 
@@ -51,27 +51,67 @@ def get_origin(replica):
     return datetime.fromisoformat(origin).timestamp() if origin else 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="QA3: a new engine publishes only after a commit"
-)
-def test_new_worker_moves_the_origin_without_a_commit(tmp_path):
+def find_roles(replicas):
+    """Return the trainer and the followers, once all serve forecasts of any mode."""
+    if all(map(get_origin, replicas)):
+        *followers, trainer = ordered = sorted(replicas, key=get_role)
+        if list(map(get_role, ordered)) == ["follower", "follower", "trainer"]:
+            return trainer, followers
+    return None
+
+
+def find_lasting_step(replica):
+    step = get_json(replica, "/v1/forecast").get("step")
+    time.sleep(1.5)
+    return step if get_json(replica, "/v1/forecast").get("step") == step else None
+
+
+@pytest.mark.parametrize(("detector_count", "has_new_worker"), [(8, True), (1100, False)])
+def test_trainer_moves_the_origin_without_a_commit(tmp_path, detector_count, has_new_worker):
     options = "--site-replicas", "s000", 3, "--interval", INTERVAL_S, "--history-days", 1
+    options += "--detectors-per-site", detector_count
     site, neighbor = build_inventory(create_region(tmp_path / "region", *options, site_count=2))
     with ExitStack() as stack:
         servers = {
             each.url: stack.enter_context(start_command("site", "run", each.directory))
             for each in (neighbor, *site.list_replicas())
         }
-        trainer, followers = wait_for_roles(site.list_replicas())
+        trainer, followers = wait_until(lambda: find_roles(site.list_replicas()))
         for follower in followers:
             limits = 0, resource.RLIM_INFINITY
             psutil.Process(servers[follower.url].pid).rlimit(resource.RLIMIT_FSIZE, limits)
         for follower in followers:
             wait_for_problem(follower, "replica_disk_failed", follower)
+        served_step = wait_until(lambda: find_lasting_step(trainer))
         for child in psutil.Process(servers[trainer.url].pid).children():
-            child.kill()
+            if has_new_worker:
+                child.kill()
         kill_time = time.time()
         wait_until(lambda: get_origin(trainer) > kill_time, 3 * INTERVAL_S, "no new origin")
+        for replica in followers:
+            wait_until(lambda x=replica: get_origin(x) > kill_time, INTERVAL_S, "no new origin")
+        assert get_json(trainer, "/v1/forecast")["step"] == served_step
+        assert get_json(trainer, "/v1/status")["step"] == served_step
+        for follower in followers:
+            limits = resource.RLIM_INFINITY, resource.RLIM_INFINITY
+            psutil.Process(servers[follower.url].pid).rlimit(resource.RLIMIT_FSIZE, limits)
+        wait_until(lambda: get_json(trainer, "/v1/forecast").get("step", 0) > served_step)
+
+
+def test_new_worker_without_replicas_moves_the_origin_without_a_commit(tmp_path):
+    options = "--interval", INTERVAL_S, "--history-days", 1
+    site, _ = build_inventory(create_region(tmp_path / "region", *options, site_count=2))
+    with start_command("site", "run", site.directory) as server:
+        wait_until(lambda: get_origin(site))
+        [worker] = (parent := psutil.Process(server.pid)).children()
+        for process in (parent, worker):
+            process.rlimit(resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+        wait_until(lambda: "training_suspended" in str(get_json(site, "/v1/status")))
+        served_step = wait_until(lambda: find_lasting_step(site))
+        worker.kill()
+        kill_time = time.time()
+        wait_until(lambda: get_origin(site) > kill_time, 3 * INTERVAL_S, "no new origin")
+        assert get_json(site, "/v1/forecast")["step"] == served_step
 
 
 def test_only_voter_serves_after_a_restart_on_a_full_disk(tmp_path, volume):

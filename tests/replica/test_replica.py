@@ -68,7 +68,7 @@ async def start_replica(directory, stack):
         configuration, settings, server_channel, records, read_monotonic(), list, bool, build_status
     )
     engine = SimpleNamespace(get_pending_fallback=lambda: FALLBACK)
-    runtime = SimpleNamespace(engine=engine, stop_training=list)
+    runtime = SimpleNamespace(engine=engine, stop_training=list, renew_during_outage=bool)
     access, waited = StoreAccess(checkpoints, readings), threading.Event()
     role = ReplicaRole(channel, records[1], runtime, checkpoints, waited.set)
     server_channel.add_target(replica)

@@ -177,6 +177,7 @@ class Engine:
         self._has_new_model = False  # whose first step is the next one
         self._state_sources: dict[str, tuple[PackedArray, object]] = {}  # for `pack_arrays`
         self._withheld_origin: int | None = None  # the last one that this process has withheld
+        self._resumed_checkpoint: Checkpoint | None = None  # see `resume_served_step`
         self._packed_pools: object = None  # the `get_pool_state` of the newest checkpoint
 
     def reconfigure(
@@ -341,11 +342,31 @@ class Engine:
         if self._confirmed:
             self.publisher.publish(self._confirmed)
             self.serving_publisher, self._confirmed = self.publisher, None
+            self._resumed_checkpoint = None
             self.publisher.schedule_slices(self.checkpoint.wall_time)
             # A single block prepares a whole set at once, which a later step can do as well.
             if not (self.shedder.is_in_burst and len(self.history.blocks) == 1):
                 block_limit = 0 if self.publisher.is_large else PREPARED_BLOCK_COUNT
                 self.model.prepare_batches(self.checkpoint.step, block_limit)
+
+    @property
+    def served_checkpoint(self) -> Checkpoint:
+        return self._resumed_checkpoint or self.checkpoint
+
+    def resume_served_step(self, checkpoint: Checkpoint, now: Instant) -> None:
+        """Forecast from `checkpoint`, without neighbors, until a step of this engine is published.
+
+        Its step must be the one that the site is serving (P5). This engine may have started from a
+        later one, whose commit is pending, so a second engine loads the weights.
+        """
+        state = SavedState(Provenance.SAVED, checkpoint)
+        other = Engine(
+            self.manifest, self.site_id, self.history, self.options, state, self.incarnation, now
+        )
+        other._prepare_saved_step(now)
+        if other._confirmed:
+            other.publisher.publish(other._confirmed)
+            self.serving_publisher, self._resumed_checkpoint = other.publisher, checkpoint
 
     def abort_steps(self, cause: str) -> None:
         """Return to the last saved step. The gradients that the steps consumed stay consumed."""

@@ -14,7 +14,7 @@ from splitcast.schema.status import NeighborState, NeighborStatus, SiteStatus
 
 def build_status(engine: Engine, now: Instant) -> SiteStatus:
     forecast = engine.serving_publisher.get_forecast(now.monotonic, now.wall, keeps_readings=True)
-    checkpoint = engine.checkpoint
+    checkpoint = engine.served_checkpoint
     clock_step = engine.clock.get_step(now.monotonic)
     origin = engine.publisher.get_origin(now.wall)
     neighbors, edges = {}, engine.exchange.outbox.edges

@@ -312,6 +312,12 @@ class Replica(ForecastSource):
         self._checkpoint_coder = PartsCoder(step.checkpoint if step else ())
         return step
 
+    def find_served_step(self) -> tuple[int, Step | None] | None:
+        """Return the served step's number, with the last committed step if the log has it."""
+        log, lease = self._service.node.log, self._service.lease
+        position = log.find_step_position(log.commit_index + 1)
+        return lease and (lease.publication.step, log.get_step(position) if position else None)
+
     async def commit_step(self, epoch: int, step: Step, command: bytes) -> StepState | None:
         """Return None unless this replica is the trainer of `epoch`.
 

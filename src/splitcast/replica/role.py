@@ -9,7 +9,7 @@ from contextlib import suppress
 
 from msgspec import msgpack
 
-from splitcast.engine.checkpoint import PendingStep, Provenance, SavedState
+from splitcast.engine.checkpoint import Checkpoint, PendingStep, Provenance, SavedState
 from splitcast.engine.model_settings import parse_model_settings
 from splitcast.errors import InputError, ReplicaUnavailableError, StorageError
 from splitcast.ipc.channel import Channel
@@ -167,6 +167,7 @@ class ReplicaRole(RoleListener):
         command = msgpack.encode(RecordAudit(record, earlier_records))
         state = self._channel.call_method(Replica.commit_step, self.epoch, step, command)
         while state and not state.is_committed:
+            self._runtime.renew_during_outage(self._load_served_step)
             self._refresh_publication()
             state = self._channel.call_method(Replica.wait_for_step, self.epoch, state.entry_index)
         if not (state and self.is_trainer):
@@ -181,6 +182,16 @@ class ReplicaRole(RoleListener):
                 epoch, expiry = TRAINER_LEASE.unpack(data)
                 return (epoch, expiry) if read_monotonic() < expiry else (0, 0.0)
         return 0, 0.0
+
+    def _load_served_step(self) -> Checkpoint | None:
+        if served := self._channel.call_method(Replica.find_served_step):
+            number, step = served
+            with suppress(StorageError):
+                checkpoint = (
+                    decode_checkpoint(step) if step else self._checkpoints.load().checkpoint
+                )
+                return checkpoint if checkpoint and checkpoint.step == number else None
+        return None
 
     def _report_gap(self, start: int) -> None:
         """Report the time since `start`, unless a neighbor has shown that no step is missing."""

@@ -35,6 +35,8 @@ class RecordPublisher:
     ) -> None:
         self.refresh_time = 0.0  # by which `publish_state` must be called again
         self._writer, self._runtime = PublicationWriter(record), runtime
+        inherited = self._writer.publication
+        runtime.inherited_step = inherited.step if inherited.fallback else None
         self._build_status = build_status
         self._encoder = PublicationEncoder()
         self._inputs: ModelInputs | None = None  # of `_contents`
@@ -114,7 +116,7 @@ class RecordPublisher:
         return Publication(
             *self._contents,
             self._encode_status(status_key, now),
-            encode_counters(engine.checkpoint, network.bytes_sent, live_steps),
+            encode_counters(engine.served_checkpoint, network.bytes_sent, live_steps),
             forecast.step,
             forecast.neighbor_steps,
             publisher.get_expiry_time(prepared),

@@ -14,7 +14,7 @@ from typing import NamedTuple, Protocol
 from msgspec.structs import replace
 
 from splitcast.archive.recorder import ForecastRecorder
-from splitcast.engine.checkpoint import PendingStep, SavedState
+from splitcast.engine.checkpoint import Checkpoint, PendingStep, SavedState
 from splitcast.engine.engine import SLOW_COMMIT_FRACTION, Engine, EngineOptions
 from splitcast.engine.model_settings import parse_model_settings
 from splitcast.engine.replay_origin import Origin
@@ -41,6 +41,7 @@ from splitcast.worker.history_loader import PreparedHistory, create_history_load
 # At the end of each interval. It must contain a publication, of which there is one per second.
 MIN_RECORDING_WINDOW_S = 3.0
 MAX_YIELD_S, YIELD_POLL_PERIOD_S = 0.75, 0.05
+COMMIT_OUTAGE_S = 5.0  # without a commit, after which the forecast is renewed by itself
 DIGEST_THREAD_COUNT = 4  # more would mostly wait for the GIL
 
 logger = logging.getLogger(__name__)
@@ -105,6 +106,9 @@ class SiteRuntime:
         self.writing_thread_ids: set[int] = set()  # which are storing or loading readings
         self.commit_cpu_wait_s = 0.0  # the part of the commits' time that is not the disk's
         self._cpu_wait = CpuWaitClock()
+        self.inherited_step: int | None = None  # of the previous worker's last forecast
+        self._commit_start_time = math.inf  # of the engine's first attempt since its last commit
+        self._may_resume_step = True  # once per engine
         self.recorder = ForecastRecorder(configuration)
         if listener is None:  # an idle engine needs no weights file, which this machine may lack
             settings = replace(
@@ -133,7 +137,8 @@ class SiteRuntime:
         """Continue from the last step in `steps`, with a new incarnation and an empty bucket."""
         self._checkpoints, self.loader.served_history = steps, self.loader.history
         self.engine = self._create_engine(configuration, epoch)
-        self._has_replaced_engine = True
+        self._has_replaced_engine = self._may_resume_step = True
+        self._commit_start_time = math.inf
         self._prepare_digests(lambda: None)
         listener = open_listener(configuration.settings)
         self.network = PeerNetwork(self.engine.exchange, listener, configuration)
@@ -248,6 +253,22 @@ class SiteRuntime:
             if not was_serving:
                 logger.info("serving forecasts", extra={"step": engine.checkpoint.step})
 
+    def renew_during_outage(self, load_served_step: Callable[[], Checkpoint | None]) -> None:
+        """Keep the forecast's origin current while no step can be committed. Call it regularly.
+
+        `load_served_step` returns the committed step that the site is serving, if it is known.
+        """
+        engine = self.engine
+        if read_monotonic() < self._commit_start_time + COMMIT_OUTAGE_S or engine.parameters.replay:
+            return
+        if (publisher := engine.serving_publisher).snapshot:
+            if publisher.has_new_readings:
+                publisher.refresh_readings(read_instant())
+        elif self._may_resume_step and (checkpoint := load_served_step()):
+            self._may_resume_step, self._has_replaced_engine = False, True
+            self.loader.served_history = self.loader.history
+            engine.resume_served_step(checkpoint, read_instant())
+
     def record_forecast(
         self,
         get_forecast: Callable[[], Forecast | None],
@@ -317,6 +338,7 @@ class SiteRuntime:
             read_monotonic(),
             self._cpu_wait.read_wait_s(),
         )
+        self._commit_start_time = min(self._commit_start_time, start_time)
         was_failing, is_first = engine.commit_error is not None, not engine.recovery.has_saved_step
         try:
             with leave_foreground():
@@ -330,7 +352,10 @@ class SiteRuntime:
                 release_space(self._state_directory)
             if not was_failing:
                 logger.error("training suspended", extra={"cause": str(error)})
+            is_served = engine.checkpoint.step == self.inherited_step
+            self.renew_during_outage(lambda: engine.checkpoint if is_served else None)
             return 0.0
+        self._commit_start_time = math.inf
         # Either read can fail, for example without a free descriptor.
         cpu_wait_s = max(self._cpu_wait.read_wait_s() - start_wait_s, 0.0) if start_wait_s else 0.0
         self.commit_cpu_wait_s += cpu_wait_s
