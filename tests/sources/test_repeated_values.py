@@ -1,6 +1,7 @@
 """A value that a source repeats replaces no correction, deletion or undo. A changed one does."""
 
 import random
+import time
 from contextlib import closing
 from types import SimpleNamespace
 
@@ -15,6 +16,7 @@ from splitcast.storage.readings.changes import ChangePlanner, plan_post, run_ope
 from splitcast.storage.readings.chunks import EMPTY_BLOCK
 from splitcast.storage.readings.operations import (
     ExpireReadings,
+    MergeRecords,
     SourceUpdate,
     decode_operation,
     encode_operation,
@@ -175,6 +177,28 @@ def test_restore_replaces_the_older_values_of_a_rolled_back_record(store, tmp_pa
     pull_block(store, create_block([0, 2], flow=5), source_time=10)
     pull_block(store, create_block([1], flow=6), source_time=2)
     assert get_flows(store) == {(0, "a"): 20, (1, "a"): 6, (2, "a"): 5}
+
+
+@pytest.mark.parametrize("backup_clock_s", [0, 86_400])
+@pytest.mark.parametrize("action", ["post", "delete"])
+def test_restored_revision_replaces_no_later_write(store, tmp_path, action, backup_clock_s):
+    with closing(ReadingStore(tmp_path / "backup", 60)) as backup:
+        for each in (store, backup):
+            pull_block(each, create_block([0, 1], flow=10))
+        backup.apply_operation(MergeRecords(time=time.time() + backup_clock_s))
+        pull_block(backup, create_block([0, 1], flow=20), source_time=9)
+        Restoration(store, backup, {}, 0).fill_gaps(store.apply_operation, "restore")
+    if action == "post":
+        store.apply_operation(plan_post(create_block([0], flow=30)))
+    else:
+        operations = ChangePlanner(store, 1).plan_deletion(START, START + 60, None)
+        run_operations(store.apply_operation, operations)
+    pull_block(store, create_block([0, 1], flow=20), source_time=10)
+    assert get_flows(store) == {(1, "a"): 20} | ({(0, "a"): 30} if action == "post" else {})
+    for source_time, flow in enumerate([25, 20], 11):  # later revisions
+        pull_block(store, create_block([0], flow=flow), source_time=source_time)
+        assert get_flows(store)[0, "a"] == flow
+    store.verify_content()
 
 
 @pytest.mark.parametrize("is_young", [False, True])

@@ -77,10 +77,10 @@ def _plan_segment(
             chunks = list(
                 select_newer_values(records, key.source, key.period_s, cells, stored, aliases)
             )
-        for chunk in chunks:
+        for source, chunk in chunks:
             yield RestorePulledValues(
                 time=time.time(),
-                source=key.source,
+                source=source,
                 source_time=find_newest_stamp(chunk),
                 content=ReadingParts(key.period_s, chunk.get_block()),
                 stamps=chunk.stamps,

@@ -8,6 +8,9 @@ Each value has a source time, such as the modification time of its file. An olde
 replace a newer one, so files and messages can be read again in any order. Where retention has
 removed the record, the source's values are ignored.
 
+A restore replaces no reading, so it leaves a backup's revision for the source to send again. It
+notes that revision in a second record, with a write stamp, so that it replaces no later write.
+
 A chunk's record is divided into segments of consecutive times, so that a large site rewrites only
 its newest few intervals with each poll.
 See journal/pulled-sources.md.
@@ -29,7 +32,12 @@ from splitcast.storage.readings.chunks import (
     select_times,
     split_block,
 )
-from splitcast.storage.readings.layers import WHOLE_INTERVALS, rename_layers, select_valid_cells
+from splitcast.storage.readings.layers import (
+    WHOLE_INTERVALS,
+    merge_contents,
+    rename_layers,
+    select_valid_cells,
+)
 from splitcast.storage.readings.operations import (
     RestorePulledValues,
     SourceUpdate,
@@ -40,6 +48,7 @@ from splitcast.storage.readings.records import PulledKey, PulledValues, Records
 from splitcast.storage.readings.source_state import SourceState, read_source_state
 from splitcast.storage.readings.stamps import (
     NO_STAMP,
+    POST_BIT,
     StampedBlock,
     decode_chunk,
     encode_chunk,
@@ -49,6 +58,7 @@ from splitcast.storage.readings.stamps import (
 )
 
 FULL_SEGMENT_BYTES = 1 << 19  # of values; each segment also repeats the detector ids
+RESTORED_SUFFIX = "+restored"  # of the source in the key of that second record
 UNORDERED = NO_STAMP  # the source time of values that only fill cells without a recorded value
 
 
@@ -96,6 +106,8 @@ def record_pulled_values(records: Records, operation: StorePulledReadings) -> St
     for item in _find_differences(records, pull, state, contents):
         _write_difference(records, item)
         chunk = item.changed
+        if chunk and item.recorded:
+            chunk = _remove_restored_revisions(records, pull, item.key, chunk)
         if chunk and source_time < state.source_time:
             chunk = _remove_superseded_cells(records, pull, item.key, chunk)
         if chunk:
@@ -120,11 +132,11 @@ def select_newer_values(
     saved: StampedBlock,
     stored: StampedBlock,
     aliases: Mapping[str, str],
-) -> Iterator[Chunk]:
+) -> Iterator[tuple[str, Chunk]]:
     """Yield the cells of `saved`, from a backup, that are newer than the recorded ones.
 
-    `stored` are that backup's readings. A revision that it has stored unchanged is omitted: a
-    restore replaces no reading, so the source must be able to send that revision again.
+    Each chunk has the source of its record. `stored` are that backup's readings. A revision that
+    it has stored unchanged goes to the second record.
     """
     for item in _find_newer_cells(records, source, period_s, saved, aliases):
         new, masks = decode_chunk(item.cells), {}
@@ -133,7 +145,13 @@ def select_newer_values(
             is_revision = np.abs(values - old.get_values(quantity)) > 0
             masks[quantity] = ~is_revision | (values != readings.get_values(quantity))
         if chunk := encode_chunk(new.select_cells(masks).remove_empty_columns()):
-            yield chunk
+            yield source, chunk
+        max_stamp = records.metadata.stamp | POST_BIT  # the backup's clock may have been ahead
+        stamps = {key: np.minimum(readings.get_stamps(key), max_stamp) for key in new.values}
+        revisions = StampedBlock(new.timestamps, new.detector_ids, new.values, stamps)
+        revisions = revisions.select_cells({key: ~mask for key, mask in masks.items()})
+        if chunk := encode_chunk(revisions.remove_empty_columns()):
+            yield source + RESTORED_SUFFIX, chunk
 
 
 def restore_pulled_values(records: Records, operation: RestorePulledValues) -> None:
@@ -215,6 +233,33 @@ def _find_newer_cells(
         }
         if cells := encode_chunk(new.select_cells(masks).remove_empty_columns()):
             yield _Difference(key, recorded, cells, None)
+
+
+def _remove_restored_revisions(
+    records: Records, pull: Pull, key: PulledKey, chunk: Chunk
+) -> Chunk | None:
+    """Omit the restored revisions whose cells were written since. Each is tested only once."""
+    index, period_s, source = key.chunk_index, key.period_s, key.source + RESTORED_SUFFIX
+    if not (keys := [x for x in records.list_pulled_keys(index, period_s) if x.source == source]):
+        return chunk
+    cells = decode_chunk(chunk)
+    layers = rename_layers(records.read_layers(index, records.read_chunk(index)), pull.aliases)
+    wholes = merge_contents(layers, WHOLE_INTERVALS).align_cells(cells, records.interval_s)
+    own = merge_contents(layers, period_s).align_cells(cells)
+    masks = {quantity: np.ones_like(values, bool) for quantity, values in cells.values.items()}
+    for restored_key in keys:
+        restored = decode_chunk(_read_segment(records, restored_key, pull.aliases))
+        noted, sent = restored.align_cells(cells), cells.align_cells(restored)
+        for quantity, values in cells.values.items():
+            stamps = np.maximum(wholes.get_stamps(quantity), own.get_stamps(quantity))
+            is_written = stamps > noted.get_stamps(quantity)
+            masks[quantity] &= ~(is_written & (values == noted.get_values(quantity)))
+        rest = restored.select_cells({x: np.isnan(sent.get_values(x)) for x in restored.values})
+        if content := encode_chunk(rest.remove_empty_columns()):
+            records.write_pulled_values(PulledValues(*restored_key, content))
+        else:
+            records.delete_pulled_values(restored_key)
+    return encode_chunk(cells.select_cells(masks).remove_empty_columns())
 
 
 def _remove_superseded_cells(
