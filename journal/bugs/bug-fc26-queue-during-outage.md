@@ -16,7 +16,21 @@ We then pretrained with queues that grow into an outage, but kept the encoder. T
 
 The release 0.7.0 gives 0.002, and 0.019 if 3 of the neighbor's detectors are in the queue. The weights of 0.6.0 give 0.001 and 0.010 in the same code. The test needs 0.5.
 
-**Open.** In an outage, that slot is the site's only evidence, and the same value of it precedes free flow more often than a
+We then measured what any rule could gain ([script](../experiments/wrong_forecasts/boundary_queues.py)). Boosted trees refined the pretrained model's probability at each boundary detector,
+90 minutes into an outage. They were fitted on the other half of the same 14 days, which favors them. Each cell has the Brier score, and the share of the queues that crossed during the outage which got over 0.5.
+
+| Evidence | METR-LA | PEMS04 | PEMS08 | AMSTERDAM |
+|---|---|---|---|---|
+| Served | 0.0409; 57% | 0.0170; 45% | 0.0161; 49% | 0.0368; 57% |
+| The adjacent slot again | 0.0393; 68% | 0.0161; 59% | 0.0161; 49% | 0.0369; 65% |
+| ... and the speed of its slowest member | 0.0391; 68% | 0.0161; 59% | 0.0161; 50% | 0.0374; 65% |
+| ... or that of the adjacent detector itself | 0.0391; 69% | 0.0161; 60% | 0.0161; 50% | 0.0358; 70% |
+
+So about half of the real queues are forecast. Even the exact speeds would add at most 3% to the slot, so another encoder would gain no more, and none was trained. A refit gains up to 5%, which is the online member's task; the test and these runs have no training.
+The test's case is a new, deep queue at one detector, with free flow beyond it. That reached the detector before it within 15 minutes in 7% (PEMS04), 4% (PEMS08), 25% (METR-LA) and 73% (AMSTERDAM) of the real cases
+([script](../experiments/wrong_forecasts/queue_spread.py)). On three of the four networks, the probability that the test needs would thus be wrong.
+
+**Open.** The detectors have the flag `stale`. In an outage, that slot is the site's only evidence, and the same value of it precedes free flow more often than a
 queue. Sending the boundary detector's own speed would tell more, but would disclose its readings.
 
 **Test.** Expected to fail: tests/history/test_inference_limits.py:

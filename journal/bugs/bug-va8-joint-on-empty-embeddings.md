@@ -23,3 +23,13 @@ The documents admitted it (KD31, KD32, KJ29 and PV4). On a site's first weekend 
 | Only the learned channels | 16.25 | 8.95 |
 | Only the expectations | 15.88 | 9.10 |
 | The control `local` | 15.75 | 8.92 |
+
+We then tried them only for a receiver in an outage, which is the test's case ([script](../experiments/wrong_forecasts/first_weekend.py)). This is its MAE without and with them:
+
+| The receiver's history | PEMS08 | PEMS04 | LUZERN |
+|---|---|---|---|
+| As short as the senders' | 26.2; 25.2 | 27.8; 26.6 | 14.9; 10.6 |
+| 14 days | 18.0; 25.9 | 20.8; 29.1 | 8.2; 10.8 |
+
+They help a receiver that is new too, and raise an established one's error by 32 to 44%: to a sender without an earlier weekend, every Saturday looks like a storm.
+The receiver could choose only if the embedding said which profile it has, which needs a new wire format.

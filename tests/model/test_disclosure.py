@@ -225,7 +225,6 @@ def test_pool_is_withheld_until_its_late_member_reports():
     assert get_sent_sets(region, NOON + 300) == [{0, 1, 2, 3}]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PV5: all of them form one pool")
 def test_gap_of_one_detector_leaves_other_low_count_detectors_in_a_pool():
     """The detectors of a site without flows count as low-count ones."""
     region = create_region(generate_flows(48, mean=3))
@@ -233,6 +232,15 @@ def test_gap_of_one_detector_leaves_other_low_count_detectors_in_a_pool():
         pytest.fail("a complete row is not sent")
     add_flows(region.histories["a"], NOON + 300, [[np.nan, *[2, 3] * 23, 4]])
     assert any(get_sent_sets(region, NOON + 300))
+
+
+@pytest.mark.parametrize(("detector_count", "pool_count"), [(12, 1), (27, 1), (36, 2), (48, 3)])
+def test_low_count_pools_are_disjoint_and_large(detector_count, pool_count):
+    sets = get_sent_sets(create_region(generate_flows(detector_count, mean=3)), NOON)
+    pools = {frozenset(item) for item in sets if item}
+    assert len(pools) == pool_count
+    assert min(map(len, pools)) >= min(detector_count, 15)
+    assert sum(map(len, pools)) == len(frozenset().union(*pools)) == detector_count
 
 
 def test_dead_member_leaves_its_pool_and_a_backfill_does_not_return_it():

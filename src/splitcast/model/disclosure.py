@@ -80,8 +80,8 @@ class DisclosureRules:
         has_reading [3, D] is one row of `Inputs`. Detectors without a reading in the 2 newest bins
         are pooled apart from the others, since a pool needs the same bins of all its members.
 
-        A low-count group has a low-count member, and too few busy ones to hide it. All those groups
-        form one pool. A detector whose mean count is NaN hides nothing, and is no low-count one.
+        A low-count group has a low-count member, and too few busy ones to hide it. Such groups form
+        larger pools. A detector whose mean count is NaN hides nothing, and is no low-count one.
         """
         config, labels = self._config, np.zeros(len(is_free), np.int64)
         if not is_free.any():
@@ -97,7 +97,7 @@ class DisclosureRules:
             busy_counts = self._count_members(is_member & is_busy)
             pools = self._merge_groups(np.where(is_low, 0, busy_counts).tolist())
             if _is_hidden(counts[is_low].sum(), busy_counts[is_low].sum(), self._min_sizes):
-                pools[is_low] = is_low.argmax()
+                np.copyto(pools, self._divide_low_groups(counts * is_low), where=is_low)
             is_member = is_member & (pools[self._groups] >= 0)
             indexes = pools[self._groups[is_member]]
             digests = np.zeros(len(pools), np.int64)
@@ -179,6 +179,27 @@ class DisclosureRules:
                     pools[index] = pools[other]
                     merged.add(index)
         return np.array(pools)
+
+    def _divide_low_groups(self, counts: Integers) -> Integers:
+        """`counts` has each low-count group's working members. Return its pool's index, or -1.
+
+        A pool takes the nearest groups, and the last one takes all that are too few for another.
+        """
+        # With a spare group, a pool is still sent if a few of its members are constant.
+        min_size = int(self._min_sizes.sum())
+        pools, remaining_count = np.full(len(counts), -1), int(counts.sum())
+        while remaining_count:
+            free = np.flatnonzero((counts > 0) & (pools < 0)).tolist()
+            members = free
+            if remaining_count >= 2 * min_size:
+                nearest = (x for x in self._find_nearby_groups(free[0]) if x in free)
+                ranked = list(dict.fromkeys([free[0], *nearest, *free]))
+                totals = counts[ranked].cumsum()
+                if remaining_count - totals[index := totals.searchsorted(min_size)] >= min_size:
+                    members = ranked[: index + 1]
+            pools[members] = free[0]
+            remaining_count -= int(counts[members].sum())
+        return pools
 
     def _count_members(self, mask: Booleans) -> Integers:
         return np.add.reduceat(mask, self._starts, dtype=np.int64)
