@@ -140,3 +140,24 @@ def test_adjacent_detectors_that_have_been_dead_for_days_are_not_closed():
     site = Region().site
     site.feed(3 * DAY_S, columns=slice(4, 7), flow=0, occupancy=0, speed=np.nan)
     assert site.history.get_detector_flags(site.now) == {"stuck": ["a4", "a5", "a6"]}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="VA16: a small undercount looks like less traffic"
+)
+def test_detector_that_misses_a_seventh_of_its_vehicles_is_flagged():
+    onset = MONDAY + 21 * DAY_S
+    feed = Feed(MONDAY, onset + 4 * DAY_S, 16, compute_commuter_rates, interval_s=900)
+    rows = feed.select_rows(onset)
+    feed.flow[rows, 0] = np.rint(feed.flow[rows, 0] * 6 / 7)
+    assert feed.compute_flags()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="VA17: a jam in an event is forecast to last"
+)
+def test_jam_of_an_hour_in_a_declared_event_may_clear():
+    region = Region()
+    region.site.declare("event", slice(4), NOON, NOON + DAY_S)
+    region.site.feed(HOUR_S, columns=slice(4), speed=0.35)
+    assert region.predict(uses_neighbor=False).congestion[:4, 2].max() < 0.9

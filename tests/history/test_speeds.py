@@ -213,3 +213,15 @@ def test_congestion_follows_the_speed_of_a_declared_event(target, factor):
     assert ((served.congestion[:4] > 0.5) == (factor < 0.6)).all()
     assert factor > 0.2 or served.congestion[:4].min() > 0.99
     assert served.congestion[8:].max() < 0.2
+
+
+@pytest.mark.parametrize("target", ["flow", "speed"])
+def test_brief_jam_in_a_declared_event_may_clear_within_an_hour(target):
+    region = Region(target)
+    region.site.declare("event", slice(4), NOON, NOON + DAY_S)
+    region.site.feed(HOUR_S)
+    region.site.feed(900, columns=slice(4), speed=0.2)
+    congestion = region.predict(uses_neighbor=False).congestion[:4]
+    assert congestion.dtype == np.float32
+    assert congestion[:, 0].min() > 0.5
+    assert congestion[:, 2].max() < 0.8

@@ -6,13 +6,15 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from splitcast.history.adjustments import Estimates, adjust_forecasts
-from splitcast.history.baselines import round_readings
+from splitcast.history.baselines import read_rounded_means, round_readings
 from splitcast.history.congestion import CONGESTED_RATIO, estimate_congestion
+from splitcast.history.history import History
 from splitcast.model.blend import MemberForecasts
 from splitcast.model.block_network import BlockInputs
 from splitcast.model.quantity_forecaster import QuantityForecaster
-from splitcast.schema.arrays import Floats
+from splitcast.schema.arrays import Floats, average_present
 from splitcast.schema.quantities import Quantity
+from splitcast.schema.time_grid import HOUR_S
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -57,10 +59,21 @@ def predict_block(
         if is_speed_followed.any() and live.congested_speeds is not None:
             # The free-flow speed is a reading, which an exact limit would reveal.
             free_speeds = round_readings(history, live.congested_speeds / CONGESTED_RATIO, "speed")
-            followed = estimate_congestion(estimates.speed, CONGESTED_RATIO * free_speeds)
+            limits = CONGESTED_RATIO * free_speeds
+            followed = estimate_congestion(estimates.speed, limits)
+            if "speed" not in overridden:  # in an event, a brief jam often clears like any other
+                shares = _compute_congested_shares(history, live.origin, limits)
+                followed = congestion + shares[:, None] * (followed - congestion)
             congestion = np.where(is_speed_followed & (followed >= 0), followed, congestion)
         if live.initial_jams is not None:
             congestion = live.initial_jams.adjust_congestion(congestion, estimates.speed)
         congestion = np.where(np.isnan(estimates.speed), np.float32("nan"), congestion)
     members = {x: y.members for x, y in forecasts.items() if x not in overridden}
     return Prediction(*estimates, detector_flags, congestion, {block_id: members}, closed)
+
+
+def _compute_congested_shares(history: History, origin: int, limits: Floats) -> Floats:
+    """Return [D]: the share of the last hour's rounded speeds that are under limits [D]."""
+    ages_s = np.arange(0, HOUR_S, history.grid.bin_s)
+    speeds = read_rounded_means(history, history.get_health(origin).readings_end - ages_s, "speed")
+    return average_present(np.where(speeds >= 0, speeds < limits, np.float32("nan")))

@@ -80,7 +80,7 @@ class DisclosureRules:
         has_reading [3, D] is one row of `Inputs`. Detectors without a reading in the 2 newest bins
         are pooled apart from the others, since a pool needs the same bins of all its members.
 
-        A low-count group has a low-count member, and too few busy ones to hide it. Such groups form
+        A low-count group has a low-count member, and too few busy ones to hide it. They form
         larger pools. A detector whose mean count is NaN hides nothing, and is no low-count one.
         """
         config, labels = self._config, np.zeros(len(is_free), np.int64)
