@@ -7,9 +7,11 @@ So did every post of a feed that repeats the last rows of 45 dead detectors (`su
 
 **Cause.** A post was split, and got its timeout, by its own size. Its cost is that of the whole chunks which it rewrites.
 
-**Fix.** A post that touches more than four transaction spans of its site is split at those spans, with the newest first. The worker returns it to the server, which queues it as a bulk post.
+**Fix.** A post that touches more than 16 transaction spans of its site is split at those spans, with the newest first. The worker returns it to the server, which queues it as a bulk post.
 The span is part of the rows' digest, and a repetition takes it from the first attempt. Pulled readings are split alike.
 The day was then confirmed in 7 s, while live posts took at most 0.3 s. The feed's posts were confirmed in 11 to 18 s, beside another hub on three cores.
+
+**First attempt.** With a limit of four spans, 12 concurrent posts with 6 old rows each waited for one another in the bulk queue: 4 to 6.6 s instead of 1.5 to 2.9 s (`surge/concurrent_stale_rows.py`).
 
 **Cost.** Such a post is parsed twice, and commits once per span. Every post passes through one more task in the server.
 

@@ -60,10 +60,10 @@ def test_small_post_that_writes_much_gets_the_bulk_timeout(start_api, monkeypatc
     monkeypatch.setattr(router, "BULK_TIMEOUT_FACTOR", 30)
     api = start_api(job_timeout_s=2)
     client, body = api.connect(), READINGS_CSV
-    body += b"".join(b"2024-01-0%dT07:30:00Z,a,12\n" % day for day in range(1, 7))
+    body += b"".join(b"2023-12-%02dT07:30:00Z,a,12\n" % day for day in range(1, 20))
     api.backend.disk_ready.clear()
     client.socket.sendall(encode_post(body).replace(b"readings ", b"readings?source_interval=60 "))
     wait_until(lambda: api.backend.store_call_count)
     assert api.connect().send_request(encode_post()).status == 503  # at the live timeout
     api.backend.disk_ready.set()
-    assert client.read_response().parse_json()["accepted"] == 7
+    assert client.read_response().parse_json()["accepted"] == 20

@@ -317,7 +317,7 @@ def record_operations(feed, failing_position=None):
     return operations
 
 
-SPREAD_ROWS = [(-160 * index, 10 + index) for index in range(12)]  # one in each chunk
+SPREAD_ROWS = [(-160 * index, 10 + index) for index in range(40)]  # one in each chunk
 
 
 def test_narrow_post_at_a_large_site_writes_few_chunks_at_once_and_the_newest_first(
@@ -325,10 +325,12 @@ def test_narrow_post_at_a_large_site_writes_few_chunks_at_once_and_the_newest_fi
 ):
     monkeypatch.setattr(feed.store, "get_transaction_span_s", lambda _: feed.store.chunk_span_s)
     operations = record_operations(feed)
-    assert feed.post_rows(SPREAD_ROWS, source_interval="300")["accepted"] == 12
-    assert [len(item.block.timestamps) for item in operations] == [1] * 12
+    assert feed.post_rows(SPREAD_ROWS, source_interval="300")["accepted"] == 40
+    assert [len(item.block.timestamps) for item in operations] == [1] * 40
     assert START in [item.block.timestamps[0] for item in operations[:2]]
     assert feed.read_flows() == dict(SPREAD_ROWS)
+    feed.post_rows(SPREAD_ROWS[:16], source_interval="300")
+    assert len(operations) == 41
 
 
 @pytest.mark.parametrize("chunk_counts", [(1, 1), (1, 2), (1, 45), (45, 1)])

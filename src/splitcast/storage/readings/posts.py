@@ -28,7 +28,8 @@ from splitcast.storage.readings.store import (
 )
 
 MAX_OPERATION_ROW_COUNT = 2880
-MAX_OPERATION_SPAN_COUNT = 4  # see `ReadingStore.get_transaction_span_s`
+# In units of `ReadingStore.get_transaction_span_s`, each of which takes up to 0.15 s.
+MAX_LIVE_SPAN_COUNT, MAX_OPERATION_SPAN_COUNT = 16, 4
 
 
 class RequestKey(NamedTuple):
@@ -67,10 +68,10 @@ def select_operation_span(contents: list[ReadingParts], transaction_span_s: int)
     A write costs as much as its whole chunks, even if it has only one of a site's detectors.
     """
     times = [item.block.timestamps for item in contents]
-    if sum(map(len, times)) <= MAX_OPERATION_SPAN_COUNT:
+    if sum(map(len, times)) <= MAX_LIVE_SPAN_COUNT:
         return 0
     numbers = {number for each in times for number in (each // transaction_span_s).tolist()}
-    return transaction_span_s if len(numbers) > MAX_OPERATION_SPAN_COUNT else 0
+    return transaction_span_s if len(numbers) > MAX_LIVE_SPAN_COUNT else 0
 
 
 def split_spans(contents: list[ReadingParts], span_s: int) -> Iterator[ReadingParts]:
