@@ -160,21 +160,49 @@ def test_rows_that_no_request_can_select_are_reported(site, wall_clock):
     assert list_codes(poll) == ["source_dropped"]
 
 
-def test_error_in_the_usual_envelope_does_not_close_a_gap(site, wall_clock):
+@pytest.mark.parametrize("update_s", [60, 300, 3600])
+def test_healthy_feed_gets_one_request_per_poll(site, wall_clock, update_s):
+    def answer_request(request):
+        since, until = map(int, get_query(request).values())
+        return format_reply("t,id,n\n" + "".join(f"{x},a,1\n" for x in range(since, until, 60)))
+
+    with run_feed_server(answer_request) as feed:
+        url = feed.url + "/?since={{since:unix}}&until={{now:unix}}"
+        site.start_source(create_mapping(format="csv", records="@"), url=url, overlap=300)
+        for index in range(12):
+            feed.requests[:] = feed.requests * (index > 4)  # the first two updates are checked
+            wall_clock.now += update_s
+            assert not site.run_polls(lambda poll: poll.is_whole_feed).errors
+    assert len(feed.requests) == 8
+
+
+@pytest.mark.parametrize("is_xml", [False, True])
+def test_error_in_the_usual_envelope_does_not_close_a_gap(site, wall_clock, is_xml):
     def answer_request(request):
         since, until = map(int, get_query(request).values())
         rows = [{"id": "a", "t": time, "n": 1} for time in range(max(since, START), until, 60)]
         if failures and (until < wall_clock.now or len(failures) == 3):
             return failures.pop()
-        return format_reply(json.dumps({"code": 0, "rows": rows}))
+        elements = "".join('<row id="{id}" t="{t}" n="{n}"/>'.format_map(row) for row in rows)
+        text = f"<reply><code>0</code><rows>{elements}</rows></reply>"
+        return format_reply(text if is_xml else json.dumps({"code": 0, "rows": rows}))
 
     wall_clock.now, failures = START + 300, []
     with run_feed_server(answer_request) as feed:
         url = feed.url + "/?since={{since:unix}}&until={{now:unix}}"
-        site.start_source(create_mapping(), url=url, overlap=300)
+        flow = {"value": "@n", "unit": "veh/interval"}
+        fields = {
+            "format": "xml",
+            "records": "//row",
+            "detector": "@id",
+            "time": "@t",
+            "flow": flow,
+        }
+        site.start_source(create_mapping(**fields if is_xml else {}), url=url, overlap=300)
         site.run_poll()
         wall_clock.now += 60 * OUTAGE_MINUTE_COUNT
-        failures += [format_reply('{"code": 500, "rows": null}')] * 2 + [format_reply(status=503)]
+        error = "<reply><code>500</code></reply>" if is_xml else '{"code": 500, "rows": null}'
+        failures += [format_reply(error)] * 2 + [format_reply(status=503)]
         site.run_polls(lambda poll: not poll.errors)
     assert site.get_flows() == list_flows()
 

@@ -10,7 +10,7 @@ import time
 from collections.abc import Generator, Iterator
 from contextlib import ExitStack, closing
 from itertools import pairwise
-from typing import IO
+from typing import IO, NamedTuple
 
 import xxhash
 from msgspec.structs import replace
@@ -22,7 +22,7 @@ from splitcast.sources.held_documents import DROP_REPORT_DURATION_S
 from splitcast.sources.http_client import MAX_MEMORY_BYTES, Download
 from splitcast.sources.http_pages import MAX_PAGE_COUNT, REPLY, PageFetcher
 from splitcast.sources.polls import Poll, SourceClock, SourceError
-from splitcast.sources.row_limit import RowLimit
+from splitcast.sources.row_limit import RowLimit, Window
 from splitcast.storage.readings.operations import SourceProgress
 
 PIECE_DURATION_S = 1.0  # of the requests whose pages are stored together
@@ -31,6 +31,19 @@ MAX_REPLY_PAGE_COUNT = 1_000_000
 MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 2.0, 600.0
 # A body without a list of records may be an error, so it ends a window only after this time.
 EMPTY_BODY_DURATION_S, EMPTY_BODY_RETRY_DELAY_S = 600.0, 60.0
+
+
+class _Rows(NamedTuple):
+    """Those of one reply."""
+
+    row_count: int
+    oldest: int
+    newest: int
+
+    def add_poll(self, poll: Poll) -> "_Rows":
+        oldest = min(self.oldest, poll.find_oldest_timestamp() or self.oldest)
+        newest = max(self.newest, poll.find_newest_timestamp())
+        return _Rows(self.row_count + poll.count_rows(), oldest, newest)
 
 
 class CatchUp:
@@ -70,8 +83,8 @@ class CatchUp:
         """`poll` has requested all from `start`. A gap remains if that is after the position."""
         progress, position = self.progress, self.get_position()
         oldest, newest = poll.find_oldest_timestamp(), poll.find_newest_timestamp()
-        may_be_limited = self._row_limit.observe_count(poll.count_rows()) and self._has_upper_bound
-        may_be_limited &= not (has_pages or self._row_limit.is_undivided(newest - start))
+        may_be_limited = self._row_limit.observe_live_reply(poll.count_rows(), newest - start)
+        may_be_limited &= self._has_upper_bound and not has_pages
         # The feed had a reading at the position, so a reply without it lacks its oldest rows.
         is_cut = self.compute_since(start) < position == progress.timestamp
         is_cut &= oldest > position + self._interval_s
@@ -120,7 +133,7 @@ class CatchUp:
         start, end = max(gap[0], gap[1] - self._window_s) if is_bounded else gap[0], gap[1]
         remaining = [(gap[0], start)] * (gap[0] < start)
         piece_count, start_time, last = 0, time.monotonic(), []
-        oldest, newest, row_count = end, 0, 0
+        rows = _Rows(0, end, 0)
         try:
             since, until = self.compute_since(start), end if is_bounded else 0
             with closing(PageFetcher(self._reader, since, until, must_be_complete=True)) as fetcher:
@@ -130,31 +143,16 @@ class CatchUp:
                         raise SourceError("source_waiting", "past readings wait for the clock")
                     if poll.find_newest_timestamp() > end + self._reader.settings.overlap + HOUR_S:
                         self._has_upper_bound &= not is_bounded  # {{now}} has another purpose
-                    piece_count, newest = piece_count + 1, max(newest, poll.find_newest_timestamp())
-                    oldest = min(oldest, poll.find_oldest_timestamp() or oldest)
-                    row_count += poll.count_rows()
+                    piece_count, rows = piece_count + 1, rows.add_poll(poll)
                     self._save_progress(poll, self.progress)
                     yield poll
-            is_tie = row_count == self._row_limit.max_count
-            is_short = self._row_limit.is_undivided(end - start) or fetcher.request_count > 1
-            may_be_limited = (
-                self._row_limit.observe_count(row_count) and is_bounded and not is_short
-            )
-            is_quick = piece_count == 1 and time.monotonic() - start_time < PIECE_DURATION_S
-            # A limit may count other records than these rows, so a missing end is requested too.
-            rest = [(newest, end)] * (start < newest < end - self._interval_s)
-            if is_bounded and start + self._interval_s < oldest < end - self._interval_s:
-                rest.append((start, oldest))
             if fetcher.is_end_uncertain and not self._confirm_empty_body(start, end, fetcher):
-                rest, last = [], [(start, end)]
-            elif may_be_limited:
-                last = self._row_limit.divide_window(start, end)
-                # A later reply with more rows, or with fewer, shows that one of the two is whole.
-                factor = 0.5 if is_tie else 2 if is_quick and end - start <= DAY_S // 2 else 0.9
-                self._window_s = max(int(factor * (end - start)), self._interval_s)
-            elif is_quick and not rest:
-                self._window_s = max(min(2 * self._window_s, DAY_S), self._window_s)
-            remaining = rest + remaining
+                last = [(start, end)]
+            else:
+                remaining = self._list_missing_ends(start, end, rows, is_bounded) + remaining
+                is_quick = piece_count == 1 and time.monotonic() - start_time < PIECE_DURATION_S
+                is_divisible = is_bounded and fetcher.request_count == 1
+                last = self._observe_reply(start, end, rows.row_count, is_divisible, is_quick)
             self._error, self._retry_delay_s = None, MIN_RETRY_DELAY_S
         except SourceError as error:
             self._observe_failure(error, is_bounded, end - start)
@@ -165,6 +163,29 @@ class CatchUp:
         if not gaps:
             self._empty_windows.clear()
         yield poll
+
+    def _list_missing_ends(
+        self, start: int, end: int, rows: _Rows, is_bounded: bool
+    ) -> list[Window]:
+        """A feed's limit may count other records than the rows, so RowLimit may not notice it."""
+        windows = [(rows.newest, end)] * (start < rows.newest < end - self._interval_s)
+        lacks_start = start + self._interval_s < rows.oldest < end - self._interval_s
+        return windows + [(start, rows.oldest)] * (is_bounded and lacks_start)
+
+    def _observe_reply(
+        self, start: int, end: int, row_count: int, is_divisible: bool, is_quick: bool
+    ) -> list[Window]:
+        """Choose the length of the next window, and return the halves to request again, if any."""
+        limit, duration_s = self._row_limit, end - start
+        is_tie = row_count == limit.max_count
+        if not (limit.observe_count(row_count) and is_divisible) or limit.is_undivided(duration_s):
+            if is_quick:
+                self._window_s = max(min(2 * self._window_s, DAY_S), self._window_s)
+            return []
+        # A later reply with more rows, or with fewer, shows that one of the two is whole.
+        factor = 0.5 if is_tie else 2 if is_quick and duration_s <= DAY_S // 2 else 0.9
+        self._window_s = max(int(factor * duration_s), self._interval_s)
+        return limit.divide_window(start, end)
 
     def _confirm_empty_body(self, start: int, end: int, fetcher: PageFetcher) -> bool:
         """Return whether the window has kept its empty body while the feed sent new readings."""

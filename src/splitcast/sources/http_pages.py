@@ -192,7 +192,10 @@ class PageFetcher:
             is_list_expected = self._is_page_promised and summary.has_record_list is False
             self.end_text = _read_text_without_numbers(download)
             is_ordinary = self.request_count > 1 and reader.end_page[0] == self.end_text
-            lacks_list = summary.is_blank or summary.has_record_list is False
+            # XML does not tell an empty list from an absent one, unless its root is that list.
+            is_xml = self._mapping is not None and self._mapping.format == "xml"
+            lacks_list = summary.has_record_list is False or (is_xml and len(summary.names) > 1)
+            lacks_list |= summary.is_blank
             self.is_end_uncertain = lacks_list and self._must_be_complete and not is_ordinary
             if not summary.names <= (set() if is_list_expected else reader.page_names):
                 if self._is_end_text(download, previous_count):

@@ -57,7 +57,9 @@ class DropDetector:
             count = f"{self._dropped_count:,} messages or more"
             messages.append(f"the broker's packet ids show that it has dropped {count}")
         if now < self._session_report_end_time:
-            messages.append("the broker has lost the session, and any messages that it had queued")
+            messages.append(
+                "the broker has no session of this source, so any queued messages are lost"
+            )
         return [SourceError("source_dropped", "; ".join(messages))] if messages else []
 
 

@@ -3,9 +3,13 @@
 A reply is whole if another one has had more rows. Otherwise its halves are requested again.
 """
 
+import time
+from collections import deque
 from collections.abc import Iterable
+from statistics import median_low
 
 MIN_DIVIDED_SHARE = 0.25  # of the overlap, below which half of a window has hardly fewer rows
+ADVANCE_COUNT, MIN_BACKLOG_FACTOR = 10, 2  # a backlog advances by more than the feed's last updates
 
 Window = tuple[int, int]
 
@@ -16,6 +20,8 @@ class RowLimit:
         self.max_count = 0
         self._doubtful_windows: set[Window] = set()  # the halves of replies with `max_count` rows
         self._whole_windows: set[Window] = set()
+        self._advances_s = deque[int]([0], ADVANCE_COUNT)  # of the newest reading, by poll
+        self._advance_time = 0.0  # the Unix time of the last
 
     def is_undivided(self, duration_s: int) -> bool:
         return duration_s <= self._min_duration_s
@@ -26,6 +32,15 @@ class RowLimit:
             self._whole_windows |= self._doubtful_windows
             self.max_count, self._doubtful_windows = row_count, set()
         return row_count == self.max_count > 0
+
+    def observe_live_reply(self, row_count: int, advance_s: int) -> bool:
+        """Return whether it may be a backlog that is cut off. A regular update is not checked."""
+        regular_s = min(median_low(self._advances_s), time.time() - self._advance_time)
+        is_backlog = advance_s > MIN_BACKLOG_FACTOR * regular_s
+        if advance_s > 0:
+            self._advances_s.append(advance_s)
+            self._advance_time = time.time()
+        return self.observe_count(row_count) and is_backlog and not self.is_undivided(advance_s)
 
     def divide_window(self, start: int, end: int) -> list[Window]:
         """Return the halves of the last observed reply."""

@@ -1,4 +1,4 @@
-"""Pulls a URL, a directory and MQTT at three replicas, through all faults in one run. It needs root.
+"""Pulls a URL, a directory and MQTT at three replicas, through all faults. It needs root.
 
 The URL has {{since}} and cuts off its replies, the directory has DATEX II whose site table changes,
 and MQTT has one retained message per reading. The feeds revise recent readings, and the operator
