@@ -136,20 +136,42 @@ def test_closure_of_two_detectors_between_open_roads_is_followed():
     assert site.history.get_detector_flags(site.now).get("closed") == ["a4", "a5"]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="VA15: only nearby traffic refutes a closure"
+)
+def test_dead_detectors_without_counting_ones_nearby_are_not_closed():
+    site = Region().site
+    for _ in range(3):
+        block = site.generate_readings(DAY_S, columns=slice(3), flow=0, occupancy=0, speed=np.nan)
+        block.values["flow"][:, 3:5] = np.nan
+        site.history.add_readings(block)
+        site.now += DAY_S
+    assert "closed" not in site.history.get_detector_flags(site.now)
+
+
 def test_adjacent_detectors_that_have_been_dead_for_days_are_not_closed():
     site = Region().site
     site.feed(3 * DAY_S, columns=slice(4, 7), flow=0, occupancy=0, speed=np.nan)
     assert site.history.get_detector_flags(site.now) == {"stuck": ["a4", "a5", "a6"]}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="VA16: a small undercount looks like less traffic"
+@pytest.mark.parametrize(
+    "missed_share",
+    [
+        0.15,
+        pytest.param(
+            0.08,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="VA16: it looks like less traffic"
+            ),
+        ),
+    ],
 )
-def test_detector_that_misses_a_seventh_of_its_vehicles_is_flagged():
+def test_detector_that_misses_some_vehicles_is_flagged(missed_share):
     onset = MONDAY + 21 * DAY_S
     feed = Feed(MONDAY, onset + 4 * DAY_S, 16, compute_commuter_rates, interval_s=900)
     rows = feed.select_rows(onset)
-    feed.flow[rows, 0] = np.rint(feed.flow[rows, 0] * 6 / 7)
+    feed.flow[rows, 0] = np.rint(feed.flow[rows, 0] * (1 - missed_share))
     assert feed.compute_flags()
 
 

@@ -19,7 +19,7 @@ from splitcast.schema.arrays import (
 from splitcast.schema.quantities import Quantity
 from splitcast.schema.time_grid import DAY_S, HOUR_S
 
-FACTORS: dict[Quantity, float] = {"flow": 1.15, "speed": 1.1, "occupancy": 2.0}
+FACTORS: dict[Quantity, float] = {"flow": 1.1, "speed": 1.1, "occupancy": 2.0}
 # Workdays; weekend days. The first of each is not learned, and a Saturday can be unlike a Sunday.
 COMPLETE_RANGE_DAYS = (2, 3)
 MAX_RANGE_DAYS = 11  # of a day type, after which its range is frozen
