@@ -362,13 +362,15 @@ def test_closure_that_diverts_no_traffic_for_a_workday_is_a_failure(detector_cou
     assert corridor.advance_to(corridor.now + HOUR_S) == {}
 
 
-@pytest.mark.parametrize("evidence", ["upstream", "detour", "vehicles", "weekend"])
+@pytest.mark.parametrize("evidence", ["upstream", "detour", "road", "vehicles", "weekend"])
 def test_long_closure_with_evidence_stays_closed(evidence):
     start = MONDAY + 18 * DAY_S + 20 * HOUR_S  # on a Friday
     corridor = Corridor(start + {"weekend": 3, "vehicles": 5}.get(evidence, 25) * DAY_S)
     corridor.set_failure("zero", slice(4, 7), start)
     if evidence == "vehicles":
         corridor.flow[corridor.select_rows(start)][::100, 5] = 1
+    elif evidence == "road":
+        corridor.scale_traffic(0.7, start, columns=[*range(4), *range(7, 24)])
     elif evidence != "weekend":
         corridor.scale_traffic(0.7 if evidence == "upstream" else 1.4, start, columns=3)
     assert corridor.advance_to(corridor.end)["closed"] == ["d4", "d5", "d6"]

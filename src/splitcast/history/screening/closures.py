@@ -114,16 +114,13 @@ def find_refuted_closures(
     """Return [D]: the detectors of is_closed [D] whose closure has diverted no traffic for a day.
 
     means and typical are that day's flows [hour, D]. No detector of such a closure has counted a
-    vehicle, and all counting ones near it are at their usual level relative to the site's.
+    vehicle, and all counting ones near it are at their usual level. A declared event has no means.
     """
     is_known = (means >= 0) & (typical >= 0)
     totals, expected = (item.sum(axis=0, where=is_known) for item in (means, typical))
     is_counting = ~is_closed & (totals > 0) & (expected > 0)
-    is_refuted, is_usual = np.zeros((2, len(is_closed)), np.bool_)
-    if not is_counting.any():
-        return is_refuted
-    levels = np.log(totals[is_counting] / expected[is_counting])
-    is_usual[is_counting] = np.abs(levels - np.median(levels)) < np.log(MAX_USUAL_FACTOR)
+    is_usual = np.maximum(totals, expected) < MAX_USUAL_FACTOR * np.minimum(totals, expected)
+    is_refuted = np.zeros_like(is_closed)
     remaining = set(np.flatnonzero(is_closed).tolist())
     while remaining:
         members = [remaining.pop()]
@@ -133,7 +130,7 @@ def find_refuted_closures(
             members += added
         others = np.intersect1d(nearby[members], np.flatnonzero(is_counting))
         is_open = len(others) >= MIN_USUAL_COUNT and is_usual[others].all()
-        is_refuted[members] = is_open and not totals[members].any()
+        is_refuted[members] = is_open and expected[members].any() and not totals[members].any()
     return is_refuted
 
 
