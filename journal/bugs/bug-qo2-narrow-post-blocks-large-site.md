@@ -17,6 +17,7 @@ The day was then confirmed in 7 s, while live posts took at most 0.3 s. The feed
 
 **Open.** An unchanged old row still rewrites its chunk, so a few hundred of them in different chunks exceed the bulk timeout too. Skipping it would be wrong: a repetition must outrank a redo and a delayed post.
 Appending it needs appendices for split posts and for any number of chunks, which every reader would then have to merge. That was not built.
+HAProxy sees only the small body, and so answers 504 after its attempts of 6 s, although the post is stored. A longer timeout for all posts would delay their failover from a paused replica.
 
 **Test.** tests/worker/endpoints/test_readings_endpoint.py: `test_narrow_post_at_a_large_site_writes_few_chunks_at_once_and_the_newest_first`, `test_repetition_is_split_like_its_first_attempt`.
 tests/http/test_job_queue.py: `test_small_post_that_writes_much_gets_the_bulk_timeout`. Expected failure: `test_repeated_rows_of_dead_detectors_rewrite_no_chunk` in tests/storage/readings/test_appendices.py.

@@ -16,6 +16,7 @@ from splitcast.cli import replicas
 from splitcast.cluster import history
 from splitcast.errors import InputError
 from splitcast.region.membership import read_card
+from splitcast.replica.document_cache import list_ignored_files
 from splitcast.replication.messages import MemberChange
 from splitcast.settings.replica_settings import ReplicaSettings, read_replica_settings
 from splitcast.settings.site_configuration import read_settings, write_settings
@@ -143,3 +144,13 @@ def test_first_addition_waits_until_a_restored_site_serves(directory, tmp_path):
         result = run_command("replica", "add", directory, tmp_path / "r2", *options, check=False)
     assert "was restored and it does not serve" in result.stderr
     assert read_replica_settings(directory) is None
+
+
+def test_linked_settings_are_reported_once_their_edits_have_no_effect(directory, tmp_path):
+    path = directory / "site.toml"
+    path.symlink_to(target := path.rename(tmp_path / "deployed.toml"))
+    expected = read_settings(directory)
+    replica_directory.convert_site(directory, ReplicaSettings(name="r1", host="h", port=1))
+    target.write_text("invalid")
+    assert list_ignored_files(directory) == ["site.toml"]
+    assert read_settings(directory) == expected

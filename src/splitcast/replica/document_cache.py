@@ -85,8 +85,10 @@ def move_into_cache(directory: Path, values: Values, version: Position = (0, 0))
     cache = DocumentCache(directory)
     cache.write_values(values, version)
     for name in DOCUMENT_NAMES:
-        with suppress(OSError):  # a mounted file stays, and `list_ignored_files` reports it
-            (directory / name).unlink()
+        # A linked or mounted file stays, so that `list_ignored_files` reports it.
+        if name == CARD_FILE or not (directory / name).is_symlink():
+            with suppress(OSError):
+                (directory / name).unlink()
     cache.write_card(values)
     sync_directory(directory)
 

@@ -244,6 +244,17 @@ def test_delayed_post_without_a_key_keeps_a_correction_at_another_replica(feed):
     assert feed.read_flows() == {0: 2}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="QR8: it equals a new post")
+def test_repetition_of_a_post_that_was_never_stored_keeps_a_correction(feed):
+    record_operations(feed, failing_position=0)
+    with suppress(ReplicaUnavailableError):
+        feed.post_rows([(0, 1)], b"key")
+    record_operations(feed)
+    feed.post_rows([(0, 2)])
+    feed.post_rows([(0, 1)], b"key")
+    assert feed.read_flows() == {0: 2}
+
+
 def test_correction_that_a_delayed_post_at_another_replica_replaced_can_be_brought_back(feed):
     feed.post_rows([(0, 2)], arrival_time=2)
     feed.backend.reading_service = ReadingService(feed.store, feed.store.apply_operation, None)
