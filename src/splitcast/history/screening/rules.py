@@ -79,6 +79,7 @@ class DetectorRules:
         routine_nats = -np.log(np.where(reference.zero_rate > 0, reference.zero_rate, np.nan))
         self._max_zero_nats = np.fmin(routine_nats, np.inf)
 
+    @np.errstate(divide="ignore", invalid="ignore")  # a detector with only zeros has no noise
     def find_spikes(
         self, values: Floats, hours: Integers, typical: Floats
     ) -> tuple[Booleans, Booleans, Floats]:
