@@ -22,15 +22,15 @@ def test_corrected_time_position_replaces_the_shifted_values(site, tmp_path, pol
     (directory := tmp_path / "in").mkdir()
     for minute in range(5):
         write_minute(directory, f"{minute}.json", minute, 10 + minute, 900 - 60 * minute)
-    site.start_source(create_mapping(), directory=str(directory))
+    site.start_source(create_mapping(time_position="end"), directory=str(directory))
     read_all_files(site)
     for count in (poll_count, 20):  # the first process ends while it reads the files again
-        site.start_source(create_mapping(time_position="end"), directory=str(directory))
+        site.start_source(create_mapping(), directory=str(directory))
         for _ in range(count):
             site.run_poll()
     write_minute(directory, "revision.json", 4, 50, 0)
     read_all_files(site)
-    assert [site.get_flows()[minute, "a"] for minute in range(5)] == [10, 11, 12, 13, 50]
+    assert [site.get_flows()[minute, "a"] for minute in range(1, 6)] == [10, 11, 12, 13, 50]
 
 
 @pytest.mark.parametrize("poll_count", range(5))
