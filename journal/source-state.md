@@ -66,7 +66,21 @@ All ran on four cores of a busy machine, once each.
 - A site of 20,000 detectors started after a day's outage of a paged feed with `{{since}}` and `{{now}}`. It had live readings after 11 s, and the 28.8 million of the gap after 137 s. The source's process peaked at 131 MB.
   The export of one detector was compared, and was exact.
 - `sources/load_and_check.py` ran a URL, a directory and a broker at three replicas, with kills and pauses. After the change to the order of files, three runs with 40 faults had exactly the 216,550 expected readings.
+- `experiments/finds/pulls/all_faults.py` runs the three kinds at three replicas through retention, kills, pauses, partitions, clock steps, changed DATEX II tables, outages of the feed, backups and restores, with revisions and corrections. Its first run had exactly the 10,020 expected readings at each replica, and no failed forecast request.
 - A site of 0.7.0 with all three kinds of source, a retained message and three corrections was upgraded. It stored what had queued, and replaced nothing.
+
+## Cost
+
+These are CPU milliseconds of the source's process for one JSON document with a new minute of each detector, at a running site. Each range covers three runs of ten documents, with both versions side by side on two cores of a busy machine.
+They leave out the worker, whose writes the bugs' notes describe.
+
+| Source | 50 detectors, 0.7.0 | With all fixes | 20,000 detectors, 0.7.0 | With all fixes |
+|---|---|---|---|---|
+| URL | 11.1 to 13.4 | 12.1 to 14.9 | 444 to 465 | 424 to 523 |
+| Directory | 4.8 to 4.9 | 5.2 to 5.3 | 445 to 537 | 439 to 558 |
+| MQTT | 4.8 to 5.4 | 5.3 to 6.5 | 445 to 570 | 423 to 569 |
+
+So a pull costs about 0.5 to 1 ms more, and a large one shows no difference. A first measurement divided by a fixed time, and made 0.7.0 look three times cheaper at 20,000 detectors, since it had stored fewer documents.
 
 ## Limits
 

@@ -8,6 +8,6 @@ Found by the independent tester `public`, a model. 30 was stored for 93.
 
 **Fix.** The range counts, unless it merely ends a little before the stated period, or at its last minute.
 
-**Cost.** None.
+**Cost.** None of its own. [source-state.md](../source-state.md#cost) has that of all fixes together.
 
 **Test.** tests/ingest/test_mappings.py: `test_range_that_is_shorter_than_the_period_is_a_part`.

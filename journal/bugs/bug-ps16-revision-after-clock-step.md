@@ -8,6 +8,6 @@ Found by the independent tester `review`, a model. The revision 20 was acknowled
 
 **Fix.** Each source time exceeds the highest one that the store has of that source.
 
-**Cost.** None.
+**Cost.** None of its own. [source-state.md](../source-state.md#cost) has that of all fixes together.
 
 **Test.** tests/sources/test_source_model.py: `test_store_equals_the_model`.

@@ -8,6 +8,6 @@ Found by the independent tester `public`, a model. The source failed with `Inval
 
 **Fix.** `system/proxies.py` reads `no_proxy` for sources, downloads and relays, and accepts addresses and ranges.
 
-**Cost.** None.
+**Cost.** None of its own. [source-state.md](../source-state.md#cost) has that of all fixes together.
 
 **Test.** tests/sources/test_pages.py: `test_no_proxy_may_list_address_ranges`.

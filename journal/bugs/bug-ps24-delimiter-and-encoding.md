@@ -8,6 +8,6 @@ Found by the independent tester `public`, a model. Both files were refused with 
 
 **Fix.** Quoted cells are left out of the count, and the option takes precedence over an XML declaration.
 
-**Cost.** None.
+**Cost.** None of its own. [source-state.md](../source-state.md#cost) has that of all fixes together.
 
 **Test.** tests/ingest/test_mappings.py: `test_delimiters_within_quotes_are_not_counted` and `test_encoding_option_applies_to_xml`.

@@ -8,6 +8,6 @@ Found by the independent tester `sources`, a model. It was a lead from reading, 
 
 **Fix.** The store keeps the first client id and the filters. The source unsubscribes from the former ones.
 
-**Cost.** None.
+**Cost.** None of its own. [source-state.md](../source-state.md#cost) has that of all fixes together.
 
 **Test.** tests/sources/test_directory_and_mqtt_sources.py: `test_changed_topic_filter_keeps_the_queue_and_ends_the_old_filter`.

@@ -8,6 +8,6 @@ Found by the independent tester `connectors`, a model. `site import` divided the
 
 **Fix.** A mapping counts too.
 
-**Cost.** None.
+**Cost.** None of its own. [source-state.md](../source-state.md#cost) has that of all fixes together.
 
 **Test.** tests/ingest/test_mappings.py: `test_longer_period_of_a_mapping_is_divided_in_any_file`.

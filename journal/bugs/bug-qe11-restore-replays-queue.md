@@ -8,6 +8,6 @@ Found by the independent tester `pulls`, a model, in the first fix of PS21. Abou
 
 **Fix.** Each queued document names its predecessor, and only consecutive ones are merged.
 
-**Cost.** None.
+**Cost.** None of its own. [source-state.md](../source-state.md#cost) has that of all fixes together.
 
 **Test.** tests/sources/test_directory_and_mqtt_sources.py: `test_restored_queue_is_not_stored_with_a_later_message`.

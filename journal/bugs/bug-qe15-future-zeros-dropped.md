@@ -8,7 +8,7 @@ Found by the independent tester `pulls`, a model, in the fix of QE6. A message w
 
 **First fix.** They do only if the document also has past readings, or they span over 15 minutes.
 
-**Cost.** None.
+**Cost.** None of its own. [source-state.md](../source-state.md#cost) has that of all fixes together.
 
 **Test.** tests/sources/test_directory_and_mqtt_sources.py: `test_future_zeros_of_a_feed_that_is_ahead_are_stored`.
 

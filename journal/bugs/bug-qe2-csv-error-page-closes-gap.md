@@ -8,6 +8,6 @@ Found by the independent tester `pulls`, a model, in the first fix of PS7 and PS
 
 **Fix.** A page is data only if a record has a detector, or it has an empty list. Otherwise its labels must be those of earlier pages.
 
-**Cost.** None was measured.
+**Cost.** None of its own. [source-state.md](../source-state.md#cost) has that of all fixes together.
 
 **Test.** tests/sources/test_catch_up.py: `test_gap_is_not_closed_by_a_limited_reply_or_an_error_page`.

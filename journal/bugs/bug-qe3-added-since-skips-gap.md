@@ -8,6 +8,6 @@ Found by the independent tester `pulls`, a model, in the first fix of PS7. The o
 
 **Fix.** Its position is then the newest remembered value.
 
-**Cost.** None.
+**Cost.** None of its own. [source-state.md](../source-state.md#cost) has that of all fixes together.
 
 **Test.** tests/sources/test_catch_up.py: `test_since_that_is_added_later_follows_the_newest_reading`.

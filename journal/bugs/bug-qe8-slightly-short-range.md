@@ -8,6 +8,6 @@ Found by the independent tester `pulls`, a model, in the first fix of PS12. 08:0
 
 **Fix.** Up to a tenth of the stated period is.
 
-**Cost.** None.
+**Cost.** None of its own. [source-state.md](../source-state.md#cost) has that of all fixes together.
 
 **Test.** tests/ingest/test_mappings.py: `test_range_that_ends_a_little_early_has_the_stated_period`.

@@ -8,6 +8,6 @@ Found by the independent tester `pulls`, a model, in the first fix of QB14. 0 of
 
 **Fix.** A time without a digit marks no record. Another unreadable time rejects only the readings that lack its lane.
 
-**Cost.** None.
+**Cost.** None of its own. [source-state.md](../source-state.md#cost) has that of all fixes together.
 
 **Test.** tests/ingest/test_mappings.py: `test_rejected_class_does_not_count_as_zero`.

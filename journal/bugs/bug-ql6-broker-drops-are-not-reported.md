@@ -8,6 +8,6 @@ Found by the independent tester `feeds`, a model, with the script of PS21 on a b
 
 **Fix.** Mosquitto uses a packet id for each dropped message too. `DropDetector` reports `source_dropped` if ids are skipped after 500 consecutive ones. The docs state a size for the queue. The loss itself was then fixed as [PS29](bug-ps29-stalled-write-overflows-broker.md), with MQTT 5.
 
-**Cost.** One call per message, which was not measured. A broker that assigns ids only when it sends, or a queue of under 500 messages at a new connection, shows no drop. The report needs a later message.
+**Cost.** One call per message, which [source-state.md](../source-state.md#cost) includes. A broker that assigns ids only when it sends, or a queue of under 500 messages at a new connection, shows no drop. The report needs a later message.
 
 **Test.** tests/sources/test_mqtt_drops.py: `test_overflow_of_the_brokers_queue_is_reported`.
