@@ -56,11 +56,17 @@ class SiteClient:
         self.omissions += [(time.time(), neighbor_id) for neighbor_id in missing_ids]
 
     def _post_readings(self) -> None:
-        """The first post has the last 3 hours."""
+        """The first post has the last 3 hours, and the hours around this time on 7 earlier days.
+
+        Without those days, the embeddings are empty, and no forecast uses a neighbor.
+        """
         minute = int(time.time()) // 60
+        minutes = [*range(self._fed_minute or minute - 180, minute)]
+        if not self._fed_minute:
+            minutes += [minute - 1440 * day + x for day in range(1, 8) for x in range(-180, 180)]
         readings = [
             {"timestamp": 60 * index, "detector_id": key, "flow": random.randint(15, 25)}
-            for index in range(self._fed_minute or minute - 180, minute)
+            for index in minutes
             for key in self._detector_ids
         ]
         if readings:
