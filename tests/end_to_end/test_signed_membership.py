@@ -23,6 +23,7 @@ from tests.support.cluster import (
     get_json,
     reserve_ports,
     run_cluster,
+    run_command,
     start_command,
     wait_until,
     wait_until_mode,
@@ -38,7 +39,7 @@ from tests.support.membership import (
     serve_endless_header,
     write_detectors,
 )
-from tests.support.replicas import list_replicas
+from tests.support.replicas import list_replicas, run_site, stop_replicas, wait_for_roles
 
 
 @pytest.fixture(autouse=True)
@@ -77,6 +78,23 @@ def test_running_replicas_adopt_signatures_and_follow_a_removal(tmp_path):
             assert get_json(replicas[0], "/v1/status")["neighbors"] == {}
             invoke(f"site join sites/a {MANIFEST} --stop-following")
             wait_until(lambda: "manifest_refused" not in list_problem_codes(replicas[0]))
+
+
+def test_recovered_replica_awaits_a_poll_like_a_restored_site(tmp_path):
+    with run_site(tmp_path, 3) as site:
+        survivor, _ = wait_for_roles(site.replicas)
+        directory, trust, port = survivor.directory, publish_revision(), reserve_ports(1)
+        with serve_directory("public", port) as server:
+            invoke(f"site join {directory} {server.url} --trust {trust} --poll-interval 0.2")
+        stop_replicas(site, *site.replicas)
+        run_command("replica", "recover", directory, "--yes", "--accept-loss")
+        assert get_peer_ids(directory) == set()
+        assert read_subscription(Path(directory)).detector_state == "unconfirmed"
+        site.start_replicas(survivor)
+        wait_until_mode(survivor, "local_only")
+        with serve_directory("public", port):
+            wait_until_mode(survivor, "joint")
+            wait_until(lambda: read_subscription(Path(directory)).detector_state == "listed")
 
 
 class _ProxyHandler(socketserver.StreamRequestHandler):

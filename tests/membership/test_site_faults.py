@@ -273,7 +273,7 @@ def test_restored_site_does_not_publish_its_former_detectors(trigger):
         invoke(f"region revoke {MANIFEST} b")
         command = f"site enroll b {invoke(f'region invite {MANIFEST} b')}"
     if command:
-        with pytest.raises(InputError, match=r"from a backup.*site update --detectors"):
+        with pytest.raises(InputError, match=r"may be outdated.*site update --detectors"):
             invoke(command)
     problems = refresh_membership(Path("b"), seen_files=[("mirror", outdated_file)])
     assert "manifest_refused" in [problem.code for problem in problems]
@@ -287,6 +287,23 @@ def test_restored_site_does_not_publish_its_former_detectors(trigger):
     entry = read_manifest(MANIFEST).sites["b"]
     assert entry == read_card(Path("b/card.toml")).build_entry(entry.neighbors)
     assert len(entry.detectors) == 8
+
+
+def test_restored_site_does_not_publish_its_former_coordinates():
+    def move_detectors(latitude):
+        rows = "".join(f"b{index},{latitude},5\n" for index in range(6))
+        Path("b.csv").write_text(f"detector_id,latitude,longitude\n{rows}")
+        invoke("site update b --detectors b.csv")
+
+    move_detectors(50)
+    invoke("site backup b backup.zip")
+    move_detectors(51)
+    restore_site("b", "backup.zip")
+    with pytest.raises(InputError, match=r"site update --detectors"):
+        invoke("site update b --advertise-host new.example.org")
+    assert read_manifest(MANIFEST).coordinates["b0"] == (51, 5)
+    move_detectors(51)
+    assert read_manifest(MANIFEST).sites["b"].host == "new.example.org"
 
 
 def test_restored_site_with_the_published_detectors_enrolls_with_a_new_key():

@@ -86,8 +86,8 @@ def sign_card(files: Path, invitation: Invitation | None = None) -> SignedReques
     parameters, subscription = read_joined_parameters(files), read_subscription(files)
     if subscription and subscription.detector_state == "unconfirmed":
         raise InputError(
-            "the card's detectors are from a backup, and would retire any that were added since; "
-            "run `splitcast site update --detectors` with the present list"
+            "the card's detectors or their coordinates may be outdated, since this site was "
+            "restored or recovered; run `splitcast site update --detectors` with the present list"
         )
     request = CardRequest(
         card=read_card(files / CARD_FILE),

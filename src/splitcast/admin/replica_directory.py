@@ -47,12 +47,14 @@ from splitcast.settings.site_configuration import (
     API_CERTIFICATE_FILE,
     API_KEY_FILE,
     STATE_DIRECTORY,
+    SUBSCRIPTION_FILE,
     find_api_key,
     is_loopback,
     load_site_configuration,
     read_settings,
     write_listen_settings,
 )
+from splitcast.settings.subscription import SUBSCRIPTION_VERSION, Subscription
 from splitcast.storage.common.lock import lock_site_directory
 from splitcast.storage.readings.loss_report import LOSS_FILE, create_rollback_loss, save_loss
 from splitcast.storage.readings.store import ReadingStore
@@ -176,6 +178,7 @@ def recover_replica(directory: Path, settings: ReplicaSettings, accept_loss: boo
             directory
         )
         values |= _plan_card(values, settings, configuration.settings.peer_port)
+        values |= _plan_subscription(values)
         values |= _replace_keys(directory, settings.name)  # which excludes the former replicas
         version = _start_sole_group(log_store, settings, mark, log, values)
         DocumentCache(directory).write_values(values, version)
@@ -188,6 +191,21 @@ def _plan_card(values: Values, settings: ReplicaSettings, peer_port: int) -> Val
         peer_port = card.peer_port  # which NAT may forward to another
     card = replace(card, host=settings.host, peer_port=peer_port, replica_addresses=())
     return {FILE_PREFIX + CARD_FILE: toml.encode(card)}
+
+
+def _plan_subscription(values: Values) -> Values:
+    """The replica may lack a removal or a change of detectors, so it needs a poll first."""
+    if (content := values.get(key := FILE_PREFIX + SUBSCRIPTION_FILE)) is None:
+        return {}
+    subscription = replace(
+        toml.decode(decode_text(content, SUBSCRIPTION_FILE), type=Subscription),
+        format_version=SUBSCRIPTION_VERSION,
+        file_digest="",
+        is_restricted=True,
+        listed_fingerprints=(),
+        detector_state="unconfirmed",
+    )
+    return {key: toml.encode(subscription)}
 
 
 def _find_loss(directory: Path, own_name: str, log: Log, has_readings: bool) -> str | None:

@@ -20,7 +20,7 @@ from splitcast.region.manifest import (
     matches_manifest_digest,
 )
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest, validate_manifest
-from splitcast.region.membership import CARD_FILE, read_card
+from splitcast.region.membership import CARD_FILE, SiteCard, read_card
 from splitcast.region.signatures import follow_endorsements
 from splitcast.region.signed_files import FileVersion, SiteRevision, verify_file
 from splitcast.settings.approval import (
@@ -104,8 +104,7 @@ def verify_revision(files: Path, data: bytes, subscription: Subscription) -> Ver
     withdrawal_times |= {key: max(x, known_times.get(key, 0)) for key, x in stated_times.items()}
     lost = {key for key, x in withdrawal_times.items() if x > stated_times.get(key, 0)}
     if subscription.detector_state != "current":
-        entry = excerpt.sites.get(site_id) if excerpt else None
-        is_listed = entry is None or set(entry.detectors) == set(card.detectors)
+        is_listed = excerpt is None or _has_same_detectors(excerpt, card)
         subscription = replace(
             subscription, detector_state="listed" if is_listed else "unconfirmed"
         )
@@ -192,6 +191,14 @@ def follow_revision(files: Path, data: bytes) -> InputError | OSError | None:
             _revoke_unlisted_approvals(files, listed)
         return error
     return None
+
+
+def _has_same_detectors(excerpt: Manifest, card: SiteCard) -> bool:
+    entry = excerpt.sites.get(card.site_id)
+    return entry is None or (
+        set(entry.detectors) == set(card.detectors)
+        and all(excerpt.coordinates.get(key, x) == x for key, x in card.coordinates.items())
+    )
 
 
 def _list_fingerprints(excerpt: Manifest | None, site_id: str) -> set[str]:
