@@ -59,11 +59,11 @@ def test_no_correction_starts_while_a_post_that_timed_out_is_running(
 def test_small_post_that_writes_much_gets_the_bulk_timeout(start_api, monkeypatch):
     monkeypatch.setattr(router, "BULK_TIMEOUT_FACTOR", 30)
     api = start_api(job_timeout_s=2)
-    client, body = api.connect(), READINGS_CSV
-    body += b"".join(b"2023-12-%02dT07:30:00Z,a,12\n" % day for day in range(1, 20))
+    client, api.backend.split_times = api.connect(), (60,)
     api.backend.disk_ready.clear()
-    client.socket.sendall(encode_post(body).replace(b"readings ", b"readings?source_interval=60 "))
+    client.socket.sendall(encode_post())
     wait_until(lambda: api.backend.store_call_count)
+    api.backend.split_times = ()
     assert api.connect().send_request(encode_post()).status == 503  # at the live timeout
     api.backend.disk_ready.set()
-    assert client.read_response().parse_json()["accepted"] == 20
+    assert client.read_response().parse_json()["accepted"] == 1

@@ -243,11 +243,14 @@ class FakeBackend(SubmissionObserver):
         path = self.configuration.directory / name
         path.write_bytes(transform(path.read_bytes() if path.exists() else b""))
 
+    split_times = ()
+
     @cached_property
     def reading_service(self):
         """Tests may replace `store_post` at any time."""
-        store = SimpleNamespace(interval_s=60, get_transaction_span_s=lambda _: 86_400)
+        store = SimpleNamespace(interval_s=60)
         service = ReadingService(store, None, lambda _: OperationResult(), self)
+        service._select_split_times = lambda _: self.split_times
         service._post_writer, service._match_first_attempt = self, lambda *_: None
         return service
 

@@ -24,9 +24,9 @@ from splitcast.storage.readings.posts import (
     match_first_attempt,
     plan_pull,
     plan_request,
-    select_operation_span,
+    select_split_times,
+    split_at_times,
     split_contents,
-    split_spans,
 )
 from splitcast.storage.readings.pulled import Pull, select_changed_values
 from splitcast.storage.readings.source_state import SavedSource, read_saved_source
@@ -90,14 +90,14 @@ class ReadingService:
 
     def is_bulk_post(self, submission: Submission) -> bool:
         """Return whether it rewrites too many chunks for one operation."""
-        return self._select_span(submission) > 0
+        return bool(self._select_split_times(submission))
 
     def store_post(
         self, submission: Submission, key: RequestKey | None, arrival_time: float
     ) -> OperationResult:
         self.observer.observe_submission(submission)
-        if span_s := self._select_span(submission):
-            key = (key or RequestKey(secrets.token_hex(16)))._replace(span_s=span_s)
+        if times := self._select_split_times(submission):
+            key = (key or RequestKey(secrets.token_hex(16)))._replace(split_times=times)
         contents = submission.contents
         result = self._post_writer.store_post(contents, key, arrival_time)
         if result.is_conflict and key and (key := self._match_first_attempt(contents, key)):
@@ -126,7 +126,7 @@ class ReadingService:
         submission, result = submission._replace(contents=contents), OperationResult()
         if contents or submission.posted_rows.has_unaligned_rows(self._store.interval_s):
             self.observer.observe_submission(submission)
-        pieces = list(split_spans(contents, self._select_span(submission)))
+        pieces = split_at_times(contents, self._select_split_times(submission))
         for operation in plan_pull(pieces, pull):
             if (operation_result := self._writer(operation)).is_conflict:
                 return operation_result
@@ -167,9 +167,8 @@ class ReadingService:
             request = records.read_request(key.request_id)
         return match_first_attempt(contents, key, request.rows_digest) if request else None
 
-    def _select_span(self, submission: Submission) -> int:
-        span_s = self._store.get_transaction_span_s(len(submission.detector_ids))
-        return select_operation_span(submission.contents, span_s)
+    def _select_split_times(self, submission: Submission) -> tuple[int, ...]:
+        return select_split_times(submission.contents, self._store)
 
 
 def create_submission(readings: ParsedReadings) -> Submission:

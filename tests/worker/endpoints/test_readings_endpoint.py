@@ -36,7 +36,7 @@ class Feed:
 
     def __init__(self, store):
         self.store, self.now = store, START + 3600
-        self.permissions = {"write", "operator"}
+        self.permissions, self.is_bulk = {"write", "operator"}, True
         self.backend = SimpleNamespace(
             post_configuration=create_configuration(create_parameters(interval_s=300)),
             reading_service=ReadingService(store, store.apply_operation, store.preview_operation),
@@ -53,12 +53,12 @@ class Feed:
                 grant=Grant(self.permissions),
                 query=urlencode(query).encode(),
                 arrival_time=arrival_time or time.monotonic(),
-                is_bulk=True,
+                is_bulk=self.is_bulk,
             ),
             open_body=lambda: BytesIO(body.encode()),
             get_parameters=lambda: query,
         )
-        return json.loads(readings_endpoint.post_readings(call).partition(b"\r\n\r\n")[2])
+        return json.loads(readings_endpoint.post_readings(call).partition(b"\r\n\r\n")[2] or "null")
 
     def read_flows(self):
         return {minute: flow for (minute, _), flow in get_cells(*self.store.read_blocks()).items()}
@@ -331,36 +331,68 @@ def record_operations(feed, failing_position=None):
 SPREAD_ROWS = [(-160 * index, 10 + index) for index in range(40)]  # one in each chunk
 
 
-def test_narrow_post_at_a_large_site_writes_few_chunks_at_once_and_the_newest_first(
-    feed, monkeypatch
+def store_large_chunks(feed, monkeypatch, chunk_count=40):
+    """An operation may rewrite one of them, and a live post 16."""
+    minutes = sorted(minute for minute, _ in SPREAD_ROWS[:chunk_count])
+    detector_ids = tuple(f"other{index}" for index in range(500))
+    feed.store.write_block(create_block(minutes, detector_ids, flow=1), imported=True)
+    with feed.store.open_records() as records:
+        size = records.count_chunk_bytes(START // feed.store.chunk_span_s)
+    monkeypatch.setattr(posts, "MAX_LIVE_CHUNK_BYTES", 16.5 * size)
+    monkeypatch.setattr(posts, "MAX_OPERATION_CHUNK_BYTES", 1.5 * size)
+
+
+def read_own_flows(feed):
+    return {
+        x: flow for (x, key), flow in get_cells(*feed.store.read_blocks()).items() if key == "a"
+    }
+
+
+@pytest.mark.parametrize(("chunk_count", "expected"), [(40, 40), (20, 20), (16, 1)])
+def test_narrow_post_rewrites_few_large_chunks_at_once_and_the_newest_first(
+    feed, monkeypatch, chunk_count, expected
 ):
-    monkeypatch.setattr(feed.store, "get_transaction_span_s", lambda _: feed.store.chunk_span_s)
+    store_large_chunks(feed, monkeypatch, chunk_count)
     operations = record_operations(feed)
     assert feed.post_rows(SPREAD_ROWS, source_interval="300")["accepted"] == 40
-    assert [len(item.block.timestamps) for item in operations] == [1] * 40
-    assert START in [item.block.timestamps[0] for item in operations[:2]]
-    assert feed.read_flows() == dict(SPREAD_ROWS)
-    feed.post_rows(SPREAD_ROWS[:16], source_interval="300")
-    assert len(operations) == 41
+    assert len(operations) == expected and START in operations[0].block.timestamps
+    assert read_own_flows(feed) == dict(SPREAD_ROWS)
 
 
-@pytest.mark.parametrize("chunk_counts", [(1, 1), (1, 2), (1, 45), (45, 1)])
+def test_narrow_post_ends_before_its_timeout_blocks_the_feed(feed, monkeypatch):
+    store_large_chunks(feed, monkeypatch)
+    operations = record_operations(feed)
+    monkeypatch.setattr(
+        "splitcast.storage.readings.post_writer.monotonic", lambda: 10 * len(operations)
+    )
+    with pytest.raises(ReplicaUnavailableError, match="site import"):
+        feed.post_rows(SPREAD_ROWS, source_interval="300")
+    assert len(operations) == 6
+
+
+@pytest.mark.parametrize("factors", [(1, 1), (1, 2), (1, 100), (100, 1)])
 @pytest.mark.parametrize("failing_position", [None, 3])
-def test_repetition_is_split_like_its_first_attempt(
-    feed, monkeypatch, chunk_counts, failing_position
-):
-    for chunk_count, position in zip(chunk_counts, (failing_position, None), strict=True):
-        span_s = chunk_count * feed.store.chunk_span_s
-        monkeypatch.setattr(feed.store, "get_transaction_span_s", lambda _, span_s=span_s: span_s)
+def test_repetition_is_split_like_its_first_attempt(feed, monkeypatch, factors, failing_position):
+    store_large_chunks(feed, monkeypatch)
+    max_bytes, corrected_flows = posts.MAX_OPERATION_CHUNK_BYTES, []
+    for factor, position in zip(factors, (failing_position, None), strict=True):
+        monkeypatch.setattr(posts, "MAX_OPERATION_CHUNK_BYTES", factor * max_bytes)
         record_operations(feed, position)
         with suppress(ReplicaUnavailableError):
             feed.post_rows(SPREAD_ROWS, b"key", source_interval="300")
         record_operations(feed)
-        if feed.read_flows()[0] == 10:
-            feed.post_rows([(0, 99)], source_interval="300")
-    assert feed.read_flows() == dict(SPREAD_ROWS) | {0: 99}
+        corrected_flows.append(read_own_flows(feed)[0])
+        feed.post_rows([(0, 99)], source_interval="300")
+    assert corrected_flows == [10, 99]
+    assert read_own_flows(feed) == dict(SPREAD_ROWS) | {0: 99}
     assert feed.post_rows(SPREAD_ROWS, b"key", source_interval="300", dry_run="true")["superseded"]
     assert_conflict(feed, SPREAD_ROWS[1:], b"key", source_interval="300")
+
+
+def test_dry_run_gets_the_bulk_timeout_too(feed, monkeypatch):
+    store_large_chunks(feed, monkeypatch)
+    feed.is_bulk = False
+    assert feed.post_rows(SPREAD_ROWS, source_interval="300", dry_run="true") is None
 
 
 def test_repetition_after_the_ids_were_qualified_is_no_conflict(feed):

@@ -4,11 +4,13 @@ Posts are parsed concurrently, so a large one may reach the store after a correc
 sent upon a timeout. It then gets a stamp just below that of the correction.
 """
 
+import math
 import threading
 from bisect import insort
 from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager
+from time import monotonic
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -22,6 +24,7 @@ from splitcast.storage.readings.stamps import POST_BIT, STAMP_STEP
 
 MAX_RECORDED_POST_COUNT = 16_384
 MAX_RECORDED_AGE_S = 600
+BULK_TIMEOUT_S = 55  # below the server's, after which no other post starts until this one ends
 MAX_STAMP_INCREMENT = 256  # a STAMP_STEP has room for all posts that the queues admit
 
 
@@ -59,6 +62,7 @@ class PostWriter:
             max((block.timestamps.item(-1) for block in blocks), default=0) + self._interval_s,
             frozenset().union(*(block.detector_ids for block in blocks)),
         )
+        deadline = monotonic() + (BULK_TIMEOUT_S if key and key.split_times else math.inf)
         first, *others = plan_request(contents, key)
         with self._exclude_overlapping_posts(post) as stamp:
             try:
@@ -73,7 +77,14 @@ class PostWriter:
         if result.is_conflict:
             return result
         # The others get the same stamp, and the sum of all results.
-        results = [result, *map(self._writer, others)]
+        results = [result]
+        for operation in others:
+            if monotonic() > deadline:
+                raise ReplicaUnavailableError(
+                    f"only a part of the post was stored in {BULK_TIMEOUT_S} s, because it has "
+                    "rows of many past intervals; use `site import`, or send fewer of those at once"
+                )
+            results.append(self._writer(operation))
         return replace(results[-1], is_superseded=any(item.is_superseded for item in results))
 
     @contextmanager

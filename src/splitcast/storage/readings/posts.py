@@ -2,7 +2,7 @@
 
 import secrets
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import compress
+from itertools import compress, pairwise, starmap
 from typing import NamedTuple
 
 import numpy as np
@@ -17,7 +17,6 @@ from splitcast.storage.readings.chunks import (
     find_readings,
     merge_blocks,
     select_rows,
-    split_block,
 )
 from splitcast.storage.readings.layers import WHOLE_INTERVALS
 from splitcast.storage.readings.operations import Operation, StorePulledReadings, StoreReadings
@@ -25,11 +24,13 @@ from splitcast.storage.readings.pulled import Pull
 from splitcast.storage.readings.store import (
     MAX_CHUNKS_PER_TRANSACTION,
     MAX_READINGS_PER_TRANSACTION,
+    ReadingStore,
 )
 
 MAX_OPERATION_ROW_COUNT = 2880
-# In units of `ReadingStore.get_transaction_span_s`, each of which takes up to 0.15 s.
-MAX_LIVE_SPAN_COUNT, MAX_OPERATION_SPAN_COUNT = 16, 4
+MAX_LIVE_CHUNK_COUNT = 4
+# Of the stored chunks that a post touches. Rewriting one takes up to 30 ms per MB.
+MAX_LIVE_CHUNK_BYTES, MAX_OPERATION_CHUNK_BYTES = 80 << 20, 12 << 20
 
 
 class RequestKey(NamedTuple):
@@ -37,7 +38,7 @@ class RequestKey(NamedTuple):
 
     request_id: str
     former_request_id: str = ""  # see StoreReadings
-    span_s: int = 0  # from `select_operation_span`
+    split_times: tuple[int, ...] = ()  # from `select_split_times`
     rows_digest: str = ""  # that of the first attempt, if the rows now have another
 
 
@@ -62,25 +63,42 @@ def split_contents(
             yield ReadingParts(content.period_s, rows)
 
 
-def select_operation_span(contents: list[ReadingParts], transaction_span_s: int) -> int:
-    """Return the span at which `contents` must be split further, or 0.
+def select_split_times(contents: list[ReadingParts], store: ReadingStore) -> tuple[int, ...]:
+    """Return the ascending times at which `contents` must be split further.
 
-    A write costs as much as its whole chunks, even if it has only one of a site's detectors.
+    A write costs as much as the stored chunks that it touches, however few readings it has.
     """
-    times = [item.block.timestamps for item in contents]
-    if sum(map(len, times)) <= MAX_LIVE_SPAN_COUNT:
-        return 0
-    numbers = {number for each in times for number in (each // transaction_span_s).tolist()}
-    return transaction_span_s if len(numbers) > MAX_LIVE_SPAN_COUNT else 0
+    span_s, times = store.chunk_span_s, [item.block.timestamps for item in contents]
+    if sum(map(len, times)) <= MAX_LIVE_CHUNK_COUNT:
+        return ()
+    indexes = sorted({index for each in times for index in (each // span_s).tolist()})
+    if len(indexes) <= MAX_LIVE_CHUNK_COUNT:
+        return ()
+    with store.open_records(buffers=True) as records:
+        sizes = list(map(records.count_chunk_bytes, indexes))
+    if sum(sizes) <= MAX_LIVE_CHUNK_BYTES:
+        return ()
+    split_times, byte_count = [], 0
+    for index, size in zip(indexes, sizes, strict=True):
+        if byte_count and byte_count + size > MAX_OPERATION_CHUNK_BYTES:
+            split_times.append(index * span_s)
+            byte_count = 0
+        byte_count += size
+    return tuple(split_times)
 
 
-def split_spans(contents: list[ReadingParts], span_s: int) -> Iterator[ReadingParts]:
+def split_at_times(contents: list[ReadingParts], times: tuple[int, ...]) -> list[ReadingParts]:
+    """An item of many detectors has few rows, and stays whole."""
+    pieces = []
     for item in contents:
-        blocks = list(split_block(item.block, span_s)) if span_s else []
-        if len(blocks) > MAX_OPERATION_SPAN_COUNT:
-            yield from (ReadingParts(item.period_s, block) for block in blocks)
+        numbers = np.searchsorted(times, item.block.timestamps, "right")
+        starts = np.unique(numbers, return_index=True)[1].tolist()
+        if len(starts) <= MAX_LIVE_CHUNK_COUNT:
+            pieces.append(item)
         else:
-            yield item
+            spans = starmap(slice, pairwise([*starts, None]))
+            pieces += [ReadingParts(item.period_s, select_rows(item.block, x)) for x in spans]
+    return pieces
 
 
 def match_first_attempt(
@@ -88,13 +106,13 @@ def match_first_attempt(
 ) -> RequestKey | None:
     """Return the key with which `contents` repeat the post of `rows_digest`, if they have its rows.
 
-    Since then, the site may have qualified its detector ids, or got another number of detectors.
+    Since then, the site may have qualified its detector ids, and its chunks have other sizes.
     """
-    digest, _, span_s = rows_digest.partition("/")
+    digest, *times = rows_digest.split("/")
     unqualified = list(map(_remove_site_ids, contents))
     if digest not in map(_compute_rows_digest, (contents, unqualified)):
         return None
-    return key._replace(span_s=int(span_s or 0), rows_digest=rows_digest)
+    return key._replace(split_times=tuple(map(int, times)), rows_digest=rows_digest)
 
 
 def count_shared_posts(operations: Sequence[Operation], chunk_span_s: int) -> int:
@@ -128,11 +146,12 @@ def plan_request(
         or row_count * detector_count > MAX_READINGS_PER_TRANSACTION
     )
     rows_digest = _compute_rows_digest(contents) if key else ""
-    if key and key.span_s:
-        split = list(split_spans(contents, key.span_s))
-        if len(split) > len(contents) or not is_split:
-            contents = _move_newest_first(split, key.span_s)
-            is_split, rows_digest = True, f"{rows_digest}/{key.span_s}"
+    if key and (times := key.split_times):
+        pieces = split_at_times(contents, times)
+        if len(pieces) > len(contents) or not is_split:
+            # A feed may send the last reading of each dead detector with its live readings.
+            contents = sorted(pieces, key=lambda item: item.block.timestamps.item(-1) < times[-1])
+            is_split, rows_digest = True, "/".join([rows_digest, *map(str, times)])
     key = key or RequestKey(secrets.token_hex(16) if is_split else "")
     return [
         replace(
@@ -164,12 +183,6 @@ def plan_pull(contents: list[ReadingParts], pull: Pull) -> Iterator[StorePulledR
             update=update,
             records_repetitions=pull.records_repetitions,
         )
-
-
-def _move_newest_first(contents: list[ReadingParts], span_s: int) -> list[ReadingParts]:
-    """A feed may send the last reading of each dead detector with its live readings."""
-    newest = max(item.block.timestamps.item(-1) for item in contents) // span_s
-    return sorted(contents, key=lambda item: item.block.timestamps.item(-1) // span_s < newest - 1)
 
 
 def _remove_site_ids(content: ReadingParts) -> ReadingParts:

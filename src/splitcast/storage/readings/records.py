@@ -308,6 +308,9 @@ class Records:
         self.require_consistency(self.has_key(get_key(VERSION_PREFIX, chunk.version, index)))
         return chunk
 
+    def count_chunk_bytes(self, index: int) -> int:
+        return len(self.transaction.get(get_key(CHUNK_PREFIX, index), b""))
+
     def read_base_chunk(self, index: int) -> Chunk | None:
         """Return the chunk without its appendices."""
         self.read_count += 1

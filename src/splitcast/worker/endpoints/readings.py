@@ -27,12 +27,12 @@ def post_readings(call: Call) -> bytes:
     service, configuration = call.backend.reading_service, call.backend.post_configuration
     lanes = StoredLanes(configuration)
     readings = _parse_request(call, configuration, lanes)
+    submission = create_submission(readings)
+    if service.is_bulk_post(submission) and not call.request.is_bulk:
+        return BULK_RESULT
     if readings.dry_run:
         result = service.preview_post(readings, key)
     else:
-        submission = create_submission(readings)
-        if service.is_bulk_post(submission) and not call.request.is_bulk:
-            return BULK_RESULT
         result = service.store_post(submission, key, call.request.arrival_time)
         with suppress(SplitcastError, OSError):  # the post is durable, and the next one saves them
             service.save_lane_history(lanes)
