@@ -37,7 +37,7 @@ A new excess does not set the flag, because a wrong unit may reach a site's dete
 | ... the excess, where the goal is 1% | 0.2% | **2.9%** | **1.6%** | 0.0% | **2.1%** |
 | ... if no adjacent detectors fail together | | 0.5% | | | |
 
-So the goal is missed on three data sets, on PEMS08 through [groups that look like a closure](bugs/bug-va15-adjacent-dead-loops-stay-closed.md). The case has no dropout in the first 2 days;
+So the goal is missed on three data sets, through [daily dropouts that are learned as closures](bugs/bug-va15-adjacent-dead-loops-stay-closed.md). The case has no dropout in the first 2 days;
 [QI2](bugs/bug-qi2-nightly-closed-road-is-masked.md) has the figures with those. The rows of that case predate the fixes of QI4 and QI6.
 
 On a busy machine, a post of one row to a block of 150 detectors took 1.15 to 1.7 ms of CPU time before, and 1.35 to 2.1 ms now. Screening 10 days with a third of the loops dead took 0.6 to 0.9 s, and now 1.0 to 1.2 s.

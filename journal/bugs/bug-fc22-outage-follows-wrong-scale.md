@@ -23,6 +23,8 @@ This is the MAE after an outage of 90 minutes, before and after, at 8 origins ([
 | Halved and rounded | 134.2; 134.2 | 42.8; 42.8 |
 | The same, in a storm that halves the site's traffic too | 14.0; 14.0 | 6.5; 6.5 |
 
+**Cost.** A site that shares such a shift is `undecided` instead of `disrupted`. That includes a simulated storm whose counts were multiplied and not rounded.
+
 **Open.** Loops that miss every second vehicle send exactly the counts of a storm, as the last two rows do, and those need different forecasts. A factor that is no shift, or has lasted a day, is sent as well.
 
 A neighbor with occupancies could withhold a shift that they do not explain. But 3 of the 5 followed shifts of 15 minutes or

@@ -33,7 +33,7 @@ The constants were chosen on the fifth before it. With slow roads, a quarter of 
 | ... with slow roads | 0.0415; 0.0390 | 0.0158; 0.0147 | 0.0119; 0.0131 | 0.0397; 0.0442 |
 | 8 hours | 0.0306; 0.0284 | 0.0102; 0.0100 | 0.0078; 0.0076 | 0.0397; 0.0398 |
 
-So it gains up to 39%, and costs up to 11% beside slow roads. No data set has urban speeds. Without the weight of the variation, slow roads raised the score up to 6-fold.
+So it gains up to 39%, and costs up to 11% beside slow roads. It takes 0.2 ms for each forecast of a block of 160 detectors that has a new one. No data set has urban speeds. Without the weight of the variation, slow roads raised the score up to 6-fold.
 The whole site's speeds in place of the road's gained about half as much at the same cost, and the detector's own highest speed gained 3 to 14%.
 Boosted trees seemed to gain 26 to 44% even beside slow roads, but those all had one factor, which the trees could learn.
 

@@ -26,7 +26,8 @@ Screening masks 9 hours of them, and the check scores them as true. Passing it w
 **Still open.** Two adjacent detectors that stop between flowing ones send the same readings whether their road is closed or their common cabinet has failed. They are `stuck` and `undecided`, with an interval from 0.
 Taking one vote for a proof served 53% (PEMS08) and 20% (PEMS04) more of the dead readings of the case `faulty` as closed, so it was not chosen.
 
-**Cost.** None measured.
+**Cost.** A dead loop beside a closure stays `closed` more often. In PEMS08's dirty feed, 95.8% instead of 96.2% of the dead readings are masked, and the MAE is 0.27% above its control instead of equal to it.
+Counting only the original votes would avoid most of the first, but masked 46 instead of 23 of LUZERN's closed readings; 111 were masked before.
 
 **Test.** tests/history/test_faults.py: `test_one_detector_that_switches_to_vehicles_per_hour_is_masked_until_it_returns`, `test_one_low_estimate_does_not_end_the_wrong_unit_of_a_detector`,
 `test_closure_extends_along_detectors_that_stop_one_after_another` and `test_proven_closure_in_a_dense_network_outlasts_some_of_its_votes`.
