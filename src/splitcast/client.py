@@ -85,19 +85,22 @@ class _FailedPosts:
 
     def __init__(self) -> None:
         self._keys: dict[bytes, str] = {}
-        self._lock = threading.Lock()
+        self._locks: dict[int, threading.Lock] = {}  # by pid, since a fork copies a held lock
+
+    def _get_lock(self) -> threading.Lock:
+        return self._locks.setdefault(os.getpid(), threading.Lock())
 
     def get_key(self, digest: bytes) -> str | None:
         return self._keys.get(digest)
 
     def add_key(self, digest: bytes, key: str) -> None:
-        with self._lock:
+        with self._get_lock():
             self._keys.setdefault(digest, key)
             if len(self._keys) > MAX_FAILED_POST_COUNT:
                 del self._keys[next(iter(self._keys))]
 
     def remove_key(self, digest: bytes, key: str) -> None:
-        with self._lock:
+        with self._get_lock():
             if self._keys.get(digest) == key:
                 del self._keys[digest]
 
@@ -152,14 +155,17 @@ class _ConnectionPool:
         self._attempts: set[Future[bytes]] = set()
         self._pid = os.getpid()
 
+    def _reset_after_fork(self) -> None:
+        if self._pid != os.getpid():
+            self._close_idle_connections()  # this process's descriptors only
+            self._reset_process_state()
+
     def get_rank(self) -> tuple[bool, int, float]:
         has_failed = time.monotonic() < self._failed_at + FAILURE_PENALTY_S
         return has_failed, len(self._attempts), random.random()
 
     def submit_request(self, request: _Request) -> Future[bytes]:
-        if self._pid != os.getpid():
-            self._close_idle_connections()  # this process's descriptors only
-            self._reset_process_state()
+        self._reset_after_fork()
         attempt = self._executor.submit(self._send_request, request)
         self._attempts.add(attempt)
         attempt.add_done_callback(self._attempts.discard)
@@ -167,6 +173,7 @@ class _ConnectionPool:
 
     def close(self) -> None:
         self._is_closed = True
+        self._reset_after_fork()
         self._executor.shutdown(wait=False)
         self._close_idle_connections()
 

@@ -280,3 +280,18 @@ def test_forked_process_uses_its_own_connections(start_servers):
     assert child.exitcode == 0
     before_fork, in_child, after_fork = (address for address, _ in server.requests)
     assert before_fork == after_fork != in_child
+
+
+def test_forked_process_waits_for_no_lock_of_its_parent(start_servers):
+    def use_client():
+        client._failed_posts.add_key(b"digest", "key")
+        client.close()
+
+    client, _ = start_servers(200)
+    child = multiprocessing.get_context("fork").Process(target=use_client)
+    with client._pools[0]._executor._shutdown_lock, client._failed_posts._get_lock():
+        child.start()
+    child.join(10)
+    exit_code = child.exitcode
+    child.kill()
+    assert exit_code == 0
