@@ -514,6 +514,32 @@ def test_late_reading_does_not_wait_for_a_backfill_of_the_other_blocks(store):
     assert site.list_versions()[5] > versions[5]
 
 
+@pytest.mark.parametrize("is_in_compared_chunk", [False, True])
+def test_late_reading_interrupts_a_comparison_of_other_chunks(
+    store, monkeypatch, is_in_compared_chunk
+):
+    site = Site(store, is_started=False)
+    site.loader, late_row = site.start_loader(MANY_BLOCKS), site.row_count - 8
+    stop = late_row + 1 if is_in_compared_chunk else late_row - 100
+    site.post_readings(range(stop - 30, stop))
+    site.loader.load_changes()
+    versions, seen_versions = site.list_versions(), []
+
+    def post_after_first_block(items):
+        for index, item in enumerate(items):
+            if len(items) > 1 and index == 1 and not seen_versions:
+                site.post_readings([late_row], DETECTOR_IDS[5:6], factor=2)
+                site.loader.load_changes()
+            seen_versions.extend([site.list_versions()[5]] if index else [])
+            yield item
+
+    monkeypatch.setattr(history_queue, "pause_between_items", post_after_first_block)
+    next(site.loader.queue._compare_chunks(is_near=True))
+    assert (seen_versions[-1] > versions[5]) != is_in_compared_chunk
+    site.follow_store()
+    site.check_history()
+
+
 def test_late_readings_do_not_starve_a_backfill(store):
     site = Site(store, is_started=False)
     site.loader = site.start_loader(MANY_BLOCKS)

@@ -25,7 +25,12 @@ from splitcast.errors import StorageError
 from splitcast.history.history import History
 from splitcast.schema.time_grid import DAY_S, HOUR_S
 from splitcast.storage.readings.chunks import CHUNK_INTERVALS
-from splitcast.system.foreground import MIN_TURN_COUNT, pause_between_items, yield_to_foreground
+from splitcast.system.foreground import (
+    MIN_TURN_COUNT,
+    pause_between_items,
+    take_turn,
+    yield_to_foreground,
+)
 from splitcast.system.threads import pause_thread
 from splitcast.worker.history_builder import (
     BATCH_BLOCK_COUNT,
@@ -48,7 +53,7 @@ from splitcast.worker.screening_file import ScreeningFile
 LANE_TURN_S = 0.5  # after which a lane starts no further piece until the others have had theirs
 # Of a piece's duration. Its block needs a new forecast, and the main thread its usual share of GIL.
 PAUSE_FACTOR, MAX_PAUSE_S = 1.0, 0.25
-MAX_LATE_AGE_S = 2 * HOUR_S  # of the readings that overtake the comparison of a backfill
+MAX_LATE_AGE_S = 2 * HOUR_S  # of the readings that interrupt a backfill
 MAX_PENDING_VALUE_COUNT = 32_000_000  # the blocks with more are built again
 MIN_PARALLEL_READING_COUNT = 20_000_000  # fewer take a few seconds in one process
 LOADING_THREAD_COUNT = 4
@@ -71,6 +76,8 @@ class HistoryQueue:
         # By whether the rows are near: the blocks that have had a whole pass of the comparison.
         self._ready_blocks: dict[bool, dict[History, None]] = {True: {}, False: {}}
         self._leaves_pauses = False
+        self._after_piece: Callable[[], object] = lambda: None  # of the current `run_pieces`
+        self._late_chunk_time = 0.0  # monotonic; from which `_screen_late_chunk` acts again
         self._verification_time = time.monotonic() + MIN_VERIFICATION_PAUSE_S
         self._rotation_time = 0.0  # from which unmodified files are verified again
         self._verified_index = 0  # of the last of those
@@ -86,6 +93,7 @@ class HistoryQueue:
         Without `includes_past`, no piece screens more than a day.
         """
         self._leaves_pauses = deadline == math.inf and not self._follower.is_read_only
+        self._after_piece = after_piece
         lanes: list[Callable[[], Iterator[None]]] = [
             partial(self._build_outdated_blocks, after_piece),
             partial(self._compare_chunks, True),
@@ -106,6 +114,7 @@ class HistoryQueue:
                 end_time = min(time.monotonic() + LANE_TURN_S, deadline)
                 for _ in passes.setdefault(index, start_pass()):
                     is_idle = False
+                    self._screen_late_chunk()
                     self._follower.update_timestamp_limit()
                     after_piece()
                     if time.monotonic() >= end_time:
@@ -253,36 +262,46 @@ class HistoryQueue:
                     indexes |= changed
         if blocks:
             reader = SpanReader(self._store, blocks)
-            runs = reader.list_runs(indexes)
-            for run in runs:
+            for run in reader.list_runs(indexes):
                 start_time = time.monotonic()
-                self._compare_run(reader, blocks, run)
-                if is_near and run not in runs[-2:]:
-                    self._compare_late_chunks()
+                for _ in self._compare_run(reader, blocks, run):
+                    self._screen_late_chunk(run)
                 self._pause_after_piece(start_time, len(blocks))
                 yield
         for block in follower.history.blocks:
             if self._list_pending_indexes(block, is_near):
                 self._ready_blocks[is_near][block] = None
 
-    def _compare_late_chunks(self) -> None:
-        """Make the blocks with changes just before their newest reading ready at once."""
-        follower, span_s, late_indexes = self._follower, self._store.chunk_span_s, {}
-        with follower.lock:
-            for block in follower.history.blocks:
-                state, latest = self._states[block], block.latest_timestamp or 0
-                late = range((latest - MAX_LATE_AGE_S) // span_s, latest // span_s + 1)
-                if not state.is_outdated and (changed := state.changed_indexes.intersection(late)):
-                    late_indexes[block] = changed
-        if blocks := [*late_indexes]:
-            reader = SpanReader(self._store, blocks)
-            for run in reader.list_runs(set[int]().union(*late_indexes.values())):
-                self._compare_run(reader, blocks, run)
-            for block, indexes in late_indexes.items():
-                if not indexes.isdisjoint(self._states[block].pending):
-                    self._ready_blocks[True][block] = None
+    def _screen_late_chunk(self, compared_run: range = range(0)) -> None:
+        """Compare and screen a change of a few blocks just before their newest reading, at once.
 
-    def _compare_run(self, reader: SpanReader, blocks: list[History], run: range) -> None:
+        It interrupts other work for at most half of the time. It omits the chunks `compared_run`,
+        whose earlier values that work has read and may still write.
+        """
+        follower, span_s, start_time = self._follower, self._store.chunk_span_s, time.monotonic()
+        if start_time < self._late_chunk_time:
+            return
+        blocks_by_index = defaultdict[int, list[History]](list)
+        for block in follower.history.blocks:
+            if (state := self._states[block]).changed_indexes and not state.is_outdated:
+                latest = block.latest_timestamp or 0
+                for index in range((latest - MAX_LATE_AGE_S) // span_s, latest // span_s + 1):
+                    if index in state.changed_indexes and index not in compared_run:
+                        blocks_by_index[index].append(block)
+        if indexes := [x for x, y in blocks_by_index.items() if len(y) < MIN_TURN_COUNT]:
+            blocks = blocks_by_index[index := max(indexes)]
+            self._after_piece()  # which lets a new interval go first
+            with take_turn():
+                reader = SpanReader(self._store, blocks)
+                for block in self._compare_run(reader, blocks, range(index, index + 1)):
+                    if index in (state := self._states[block]).pending and not state.is_outdated:
+                        self._screen_pending_rows(block, [index], is_near=True)
+        self._late_chunk_time = 2 * time.monotonic() - start_time
+
+    def _compare_run(
+        self, reader: SpanReader, blocks: list[History], run: range
+    ) -> Iterator[History]:
+        """Yield each block once it has been compared."""
         stops = {}
         with self._follower.lock:  # before the read, so that a later change is queued again
             for block in blocks:
@@ -311,6 +330,7 @@ class HistoryQueue:
                 value_count += state.pending_value_count
             with self._follower.lock:
                 state.compared_indexes.difference_update(run)
+            yield block
 
     def _screen_ready_blocks(self, is_near: bool) -> Iterator[None]:
         """Every second piece takes the newest pending reading, which a backfill must not delay."""
@@ -333,16 +353,20 @@ class HistoryQueue:
                 continue
             state, start_time = self._states[block], time.monotonic()
             indexes = indexes if is_near else sorted(state.pending)
-            readings = concatenate_rows([state.pending[x] for x in indexes], block.detector_ids)
-            if readings.timestamps.item(-1) > (block.latest_timestamp or 0):
-                state.observe_queued_rows()
-            if is_near:
-                block.add_readings(readings)
-            else:
-                block.add_old_blocks([readings])
-            state.remove_pending(indexes)
+            self._screen_pending_rows(block, indexes, is_near)
             self._pause_after_piece(start_time, block_count)
             yield
+
+    def _screen_pending_rows(self, block: History, indexes: list[int], is_near: bool) -> None:
+        state = self._states[block]
+        readings = concatenate_rows([state.pending[x] for x in indexes], block.detector_ids)
+        if readings.timestamps.item(-1) > (block.latest_timestamp or 0):
+            state.observe_queued_rows()
+        if is_near:
+            block.add_readings(readings)
+        else:
+            block.add_old_blocks([readings])
+        state.remove_pending(indexes)
 
     def _list_pending_indexes(self, block: History, is_near: bool) -> list[int]:
         if not (state := self._states[block]).pending or state.is_outdated:
