@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from splitcast.engine import publisher
+from splitcast.engine.checkpoint import Provenance, SavedState
 from splitcast.history.site_history import SiteHistory
 from splitcast.model.block_network import BlockNetwork
 from splitcast.model.site_model import SiteModel
@@ -39,6 +40,26 @@ def driver(monkeypatch, read_origins):
     driver = EngineDriver().start_serving()
     read_origins.clear()
     return driver
+
+
+def test_step_that_was_committed_late_takes_no_origin_back(driver):
+    checkpoint = driver.engine.checkpoint
+    new_driver = EngineDriver(SavedState(Provenance.SAVED, checkpoint))
+    new_driver.advance_time(30)
+    while not new_driver.begin_step():
+        pass
+    new_driver.advance_time(180)
+    new_engine = new_driver.engine
+    new_engine.resume_served_step(checkpoint, new_driver.now)
+    origin = new_driver.get_forecast().origin
+    new_engine.confirm_steps(new_driver.now)
+    new_engine.publish_step()
+    for _ in range(10):
+        now = new_driver.now
+        forecast = new_engine.serving_publisher.get_forecast(now.monotonic, now.wall, True)
+        assert forecast.origin >= origin
+        new_driver.run_steps()
+    assert new_driver.get_forecast().step == new_driver.step
 
 
 def test_forecast_that_is_saved_with_the_first_step_has_every_block(driver):

@@ -489,6 +489,14 @@ def test_start_after_a_change_of_detectors_has_the_others_of_their_block(
     site.check_history()
 
 
+def test_start_leaves_the_changed_blocks_of_a_long_history_to_the_builders(store, monkeypatch):
+    site = Site(store)
+    monkeypatch.setattr("splitcast.worker.history_loader.MAX_FIRST_DERIVED_READING_COUNT", 10_000)
+    partition = [tuple("adgjb"), tuple("ehk"), PARTITION[2]]  # 8 detectors have 13,824 readings
+    history = start_without_builders(site, monkeypatch, partition)
+    assert [block.is_loaded for block in history.blocks] == [False, False, True]
+
+
 def test_start_derives_no_block_from_a_damaged_file(store, monkeypatch):
     damage_files(site := Site(store))
     history = start_without_builders(site, monkeypatch, [(*PARTITION[0], "m"), *PARTITION[1:]])

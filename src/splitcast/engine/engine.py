@@ -340,9 +340,10 @@ class Engine:
     def publish_step(self) -> None:
         """Serve the confirmed step. Its frames go first, so that neighbors can remember it (P5)."""
         if self._confirmed:
+            if self._confirmed.forecast.origin >= self._find_resumed_origin():
+                self.serving_publisher, self._resumed_checkpoint = self.publisher, None
             self.publisher.publish(self._confirmed)
-            self.serving_publisher, self._confirmed = self.publisher, None
-            self._resumed_checkpoint = None
+            self._confirmed = None
             self.publisher.schedule_slices(self.checkpoint.wall_time)
             # A single block prepares a whole set at once, which a later step can do as well.
             if not (self.shedder.is_in_burst and len(self.history.blocks) == 1):
@@ -384,6 +385,18 @@ class Engine:
                 snapshot.step, snapshot.forecaster, live_messages, now
             )
             self.publisher.publish(publication)
+
+    def _find_resumed_origin(self) -> int:
+        """Return the origin that a step needs to replace that of `resume_served_step`, or 0.
+
+        The first step may have been prepared long before its commit.
+        """
+        if self._resumed_checkpoint is None:
+            return 0
+        origin = self.serving_publisher.get_fallback_forecast().origin
+        if self.publisher.snapshot:  # the wall clock may have gone back
+            return min(origin, self.publisher.get_origin(self.checkpoint.wall_time))
+        return origin
 
     def _has_idle_work(self) -> bool:
         publisher = self.publisher

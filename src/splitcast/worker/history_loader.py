@@ -43,7 +43,8 @@ MAX_DEFERRAL_S, OVERDUE_BLOCK_SHARE = 65.0, 0.25
 # For the changes that the files lack. A start leaves the rest of them to the queue's thread.
 SMALL_START_TIMEOUT_S, LARGE_START_TIMEOUT_S = 10.0, 0.5
 MAX_SOURCE_COUNT = 40  # summed over the derived blocks; beyond it, the store is quicker to read
-MAX_FIRST_DERIVED_BLOCK_COUNT = 6  # each delays a start by up to 3 s
+# Screening them delays the whole site's start. Two full blocks of 28 days of minutes take 5 s.
+MAX_FIRST_DERIVED_BLOCK_COUNT, MAX_FIRST_DERIVED_READING_COUNT = 6, 13_500_000
 BACKLOG_POLL_PERIOD_S = 0.005
 REBUILD_TIMEOUT_S = 600.0  # the queue may be failing
 
@@ -261,7 +262,10 @@ class HistoryLoader(StoreFollower):
             for block in blocks
             if (own_scopes := [x for x in scopes if any(map(block.has_detector, x.detector_ids))])
         }
-        if len(scopes_by_block) > MAX_FIRST_DERIVED_BLOCK_COUNT:
+        if (
+            len(scopes_by_block) > MAX_FIRST_DERIVED_BLOCK_COUNT
+            or self.queue.count_readings([*scopes_by_block]) > MAX_FIRST_DERIVED_READING_COUNT
+        ):
             return
         for block, own_scopes in scopes_by_block.items():
             sources, digest_sets = [], []

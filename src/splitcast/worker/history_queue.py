@@ -130,9 +130,13 @@ class HistoryQueue:
         """Return whether child processes should build `blocks`."""
         if len(blocks) < 2 or self._follower.is_read_only:
             return False
+        return self.count_readings(blocks) >= MIN_PARALLEL_READING_COUNT
+
+    def count_readings(self, blocks: Sequence[History]) -> int:
+        """Estimate the readings of one quantity that a build of `blocks` screens."""
         digests = read_settled_digests(self._store, self._follower.find_times())
         row_count = CHUNK_INTERVALS * sum(map(bool, digests.values()))
-        return row_count * sum(len(x.detector_ids) for x in blocks) >= MIN_PARALLEL_READING_COUNT
+        return row_count * sum(len(x.detector_ids) for x in blocks)
 
     def verify_files(self, blocks: Sequence[History]) -> Verifications:
         """Start it on other threads, which would slow each other down if they also unpickled."""

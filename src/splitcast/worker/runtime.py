@@ -153,7 +153,9 @@ class SiteRuntime:
 
         That holds the GIL for up to 0.2 s, so it waits for the new engine's first forecast.
         """
-        if self._has_replaced_engine and (self.engine.publisher.snapshot or not self.network):
+        engine = self.engine
+        is_serving = engine.publisher.snapshot and engine.serving_publisher is engine.publisher
+        if self._has_replaced_engine and (is_serving or not self.network):
             self._has_replaced_engine = False
             gc.collect()
 
