@@ -12,10 +12,25 @@ The queue then took the compared blocks first in, first out, so a reading that w
 Now every second piece takes the block with the newest pending reading. The other pieces keep their order, so late readings cannot starve a backfill.
 The tests are `test_late_reading_does_not_wait_for_a_backfill_of_the_other_blocks` and `test_late_readings_do_not_starve_a_backfill` in tests/worker/test_history_queue.py. This part was not timed at a hub.
 
-Such a reading also waited until all chunks of the backfill had been compared with the blocks. Between two pieces of that comparison, the queue now compares the changed chunks within 2 hours of each block's newest reading, and makes those blocks ready at once.
-`test_late_reading_does_not_wait_for_the_comparison_of_a_backfill` shows it.
+Such a reading also waited until all chunks of the backfill had been compared with the blocks. The first attempt compared the late chunks between two pieces of that comparison.
+It passed its test and gained little: at a hub, one piece takes 2 to 4 s, mostly in pauses for posts and steps, and one screening 0.5 to 1.2 s.
+Now a change of up to 4 blocks, within 2 hours of their newest reading, is compared and screened between any two blocks of other work, for at most half of the time. It omits the chunks that this work has already read, whose older values would replace it.
 
-**Still open.** A late reading still waits for one turn of each other lane. A whole interval of 36,000 detectors took about 4 s to reach the forecasts during a backfill, and 3 s without one, against a limit of 2 s. That depends on the processor, so it has no test.
+These runs had 20,000 detectors with 2 days of flows and one neighbor, on 3 cores of a busy machine, without forecast load. Three connections posted the backfill. One detector at a time got 12 readings that were 20 to 31 minutes late.
+
+| Backfill | Version | Late reading to its forecast, s: median; longest | A whole interval, s | New detector, s | Updates | Backfill, posts/s |
+|---|---|---|---|---|---|---|
+| None | Any | 0.3; 0.5 | 0.6 to 1.9 | | | |
+| 15 to 3 hours ago, 2,000 readings per post | Before | 7.3; 10.0 | 2.6 | 5.3 | 151 of 151 | 18.5 |
+| The same, two runs | First attempt | 7.3; 13.0 | 1.4, 1.5 | 4.9, 4.7 | 307 of 308 | 21.3, 17.7 |
+| 25 to 3 hours ago | Before | 5.0; 28.1 | 4.3, 1.4 | 5.9 | 284 of 284 | 14.6 |
+| The same | Now | 1.0; 3.5 | 3.3, 2.9 | 8.3 | 289 of 289 | 11.6 |
+| The same | Now, without a pause for a new interval | 1.3; 2.3 | 4.4, 3.1 | 11.2 | 293 of 294 | 11.6 |
+| 100 to 40 minutes ago, 100 readings per post | Before | 8.3; 10.8 | 1.5, 1.7 | 4.8 | 282 of 282 | 51.2 |
+| The same | Now, without that pause | 0.9; 2.4 | 2.8, 1.3 | 4.5 | 281 of 282 | 59.5 |
+
+**Still open.** Late readings of 5 or more blocks, or in a chunk that the backfill also changes, wait as before. That case of `test_late_reading_does_not_wait_for_the_comparison_of_a_backfill` is expected to fail.
+A whole interval takes over 2 s during a backfill, as in the table, and about 3 s at 36,000 detectors without one. That depends on the processor, so it has no test.
 
 **Cost.** A backfill reaches the forecasts later than its reply.
 

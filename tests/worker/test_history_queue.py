@@ -563,12 +563,18 @@ def test_late_readings_do_not_starve_a_backfill(store):
     assert site.list_versions()[0] > versions[0]
 
 
-def test_late_reading_does_not_wait_for_the_comparison_of_a_backfill(store, monkeypatch):
+SCATTERED_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="WK21: a change of 5 blocks interrupts no work"
+)
+
+
+@pytest.mark.parametrize("late_ids", ["f", pytest.param("bcdef", marks=SCATTERED_MARK)])
+def test_late_reading_does_not_wait_for_the_comparison_of_a_backfill(store, monkeypatch, late_ids):
     monkeypatch.setattr("splitcast.worker.history_reader.MAX_SPAN_READING_COUNT", 1)
     site = Site(store, is_started=False)
     site.loader = site.start_loader(MANY_BLOCKS)
     site.post_readings(range(site.row_count - 200, site.row_count - 100), DETECTOR_IDS[:5])
-    site.post_readings([site.row_count - 8], DETECTOR_IDS[5:6])
+    site.post_readings([site.row_count - 8], late_ids)
     site.loader.load_changes()
     versions, comparison = site.list_versions(), site.loader.queue._compare_chunks(is_near=True)
     next(comparison)
