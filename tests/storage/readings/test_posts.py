@@ -2,11 +2,12 @@ import itertools
 import os
 import random
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 from msgspec.structs import replace
 
+from splitcast.errors import ReplicaUnavailableError
 from splitcast.schema.readings import ReadingParts
 from splitcast.storage.readings import posts
 from splitcast.storage.readings.changes import ChangePlanner, run_operations
@@ -226,3 +227,32 @@ def test_only_another_process_wakes_the_worker(tmp_path, is_worker):
         os.utime(store.environment.directory, (0, 0))
         store.write_block(create_flows({(START, "b"): 1}), imported=False)
         assert (store.environment.directory.stat().st_mtime == 0) == is_worker
+
+
+@pytest.mark.parametrize("has_failed", [False, True])
+@pytest.mark.parametrize("correction_ids", ["a", "ab"])
+def test_correction_follows_a_post_that_another_feed_has_overtaken(
+    tmp_path, correction_ids, has_failed
+):
+    def store_flow(detector_ids, flow, arrival_time):
+        contents = [ReadingParts(0, create_block([0], detector_ids, flow=flow))]
+        return writer.store_post(contents, None, arrival_time)
+
+    def apply_operation(operation):
+        if is_first := operation.block.values["flow"][0, 0] == 1:
+            store_flow("b", 3, arrival_time=3)
+        result = store.apply_operation(operation)
+        if is_first and has_failed:
+            raise ReplicaUnavailableError("injected")
+        return result
+
+    with closing(ReadingStore(tmp_path, 60)) as store:
+        writer = PostWriter(apply_operation, 60)
+        with suppress(ReplicaUnavailableError):
+            store_flow("a", 1, arrival_time=1)
+        if "b" in correction_ids:  # it would have to follow the first post and precede the third
+            with pytest.raises(ReplicaUnavailableError, match="repeat the request"):
+                store_flow(correction_ids, 2, arrival_time=2)
+        else:
+            store_flow(correction_ids, 2, arrival_time=2)
+            assert get_cells(*store.read_blocks()) == {(0, "a"): 2, (0, "b"): 3}

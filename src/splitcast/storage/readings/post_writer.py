@@ -10,6 +10,7 @@ from bisect import insort
 from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager
+from operator import attrgetter
 from time import monotonic
 from typing import NamedTuple
 
@@ -23,9 +24,22 @@ from splitcast.storage.readings.posts import RequestKey, plan_request
 from splitcast.storage.readings.stamps import POST_BIT, STAMP_STEP
 
 MAX_RECORDED_POST_COUNT = 16_384
+MAX_RECORDED_ID_COUNT = 2_000_000  # of detectors in all of those
 MAX_RECORDED_AGE_S = 600
+UNKNOWN_STAMP = 1 << 63  # above any other
+OVERTAKEN_MESSAGE = "later posts were stored first; repeat the request"
 BULK_TIMEOUT_S = 55  # below the server's, after which no other post starts until this one ends
 MAX_STAMP_INCREMENT = 256  # a STAMP_STEP has room for all posts that the queues admit
+
+
+class StoredPost(NamedTuple):
+    """Like a `Post`, in less memory."""
+
+    arrival_time: float
+    start: int
+    end: int
+    detector_ids: tuple[str, ...]
+    stamp: int
 
 
 class Post(NamedTuple):
@@ -34,7 +48,7 @@ class Post(NamedTuple):
     end: int
     detector_ids: frozenset[str]
 
-    def overlaps_post(self, other: "Post") -> bool:
+    def overlaps_post(self, other: "Post | StoredPost") -> bool:
         has_common_time = self.start < other.end and other.start < self.end
         return has_common_time and not self.detector_ids.isdisjoint(other.detector_ids)
 
@@ -49,7 +63,8 @@ class PostWriter:
         self._writer, self._interval_s = writer, interval_s
         self._condition = threading.Condition()
         self._committing_posts: list[Post] = []
-        self._stored_posts: deque[tuple[float, int]] = deque()  # arrival time and stamp
+        self._stored_posts: deque[StoredPost] = deque()  # in the order of arrival
+        self._stored_id_count = 0
         self._forgotten_time = -float("inf")  # of the last arrival whose stamp is not recorded
 
     def store_post(
@@ -70,6 +85,7 @@ class PostWriter:
             except StorageError:  # it may be stored all the same, with an unknown stamp
                 with self._condition:
                     self._forgotten_time = max(self._forgotten_time, arrival_time)
+                    self._record_stamp(post, UNKNOWN_STAMP)
                 raise
             if result.stamp:
                 with self._condition:
@@ -105,17 +121,43 @@ class PostWriter:
     def _select_stamp(self, post: Post) -> int:
         """Return 0 unless a post that arrived later has been stored."""
         if post.arrival_time < self._forgotten_time:
-            raise ReplicaUnavailableError("later posts were stored first; repeat the request")
-        if not self._stored_posts or self._stored_posts[-1][0] <= post.arrival_time:
+            raise ReplicaUnavailableError(OVERTAKEN_MESSAGE)
+        if not self._stored_posts or self._stored_posts[-1].arrival_time <= post.arrival_time:
             return 0
-        upper = min(stamp for time, stamp in self._stored_posts if time > post.arrival_time)
+        if (upper := self._find_upper_stamp(post)) == UNKNOWN_STAMP:
+            return 0
         previous_step = (upper - POST_BIT - 1) // STAMP_STEP * STAMP_STEP + POST_BIT
-        lower = max([previous_step, *(stamp for _, stamp in self._stored_posts if stamp < upper)])
+        lower = max([previous_step, *(x.stamp for x in self._stored_posts if x.stamp < upper)])
         return lower + min((upper - lower) // 2, MAX_STAMP_INCREMENT)
 
+    def _find_upper_stamp(self, post: Post) -> int:
+        """Return the lowest stamp of a later post that is above those which `post` may correct.
+
+        Posts without a common reading commit in any order, so their stamps can be inverted.
+        """
+        later = [x for x in self._stored_posts if x.arrival_time > post.arrival_time]
+        upper = min(x.stamp for x in later)
+        earlier = (x for x in self._stored_posts if x.arrival_time <= post.arrival_time)
+        lower = max(
+            (x.stamp for x in earlier if x.stamp >= upper and post.overlaps_post(x)), default=0
+        )
+        if any(x.stamp <= lower and post.overlaps_post(x) for x in later):
+            raise ReplicaUnavailableError(OVERTAKEN_MESSAGE)
+        return min((x.stamp for x in later if x.stamp > lower), default=UNKNOWN_STAMP)
+
     def _record_stamp(self, post: Post, stamp: int) -> None:
-        posts = self._stored_posts
-        insort(posts, (post.arrival_time, stamp))
+        posts, recorded = (
+            self._stored_posts,
+            StoredPost(post.arrival_time, post.start, post.end, tuple(post.detector_ids), stamp),
+        )
+        insort(posts, recorded, key=attrgetter("arrival_time"))
+        self._stored_id_count += len(recorded.detector_ids)
         oldest_time = post.arrival_time - MAX_RECORDED_AGE_S
-        while len(posts) > MAX_RECORDED_POST_COUNT or posts[0][0] < oldest_time:
-            self._forgotten_time = max(self._forgotten_time, posts.popleft()[0])
+        while posts and (
+            len(posts) > MAX_RECORDED_POST_COUNT
+            or self._stored_id_count > MAX_RECORDED_ID_COUNT
+            or posts[0].arrival_time < oldest_time
+        ):
+            oldest = posts.popleft()
+            self._stored_id_count -= len(oldest.detector_ids)
+            self._forgotten_time = max(self._forgotten_time, oldest.arrival_time)
