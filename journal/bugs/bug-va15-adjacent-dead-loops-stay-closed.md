@@ -20,7 +20,10 @@ On PEMS04 they fell only from 29,658 to 28,115: most of its groups are a site's 
 
 We had assumed that the closed zeros raise the error at the working detectors, which is 2.9% above that with silent loops on PEMS08. Hiding them from the model after 6 hours,
 or always, changed nothing: the MAE was 13.426 before, and 13.427 and 13.428 with that ([patch](../experiments/wrong_forecasts/hide_long_closures.patch)).
-The excess is from the daily dropouts that are learned, as in [QI2](bug-qi2-nightly-closed-road-is-masked.md): in the same case without any dropouts it is 0.1%. On PEMS04 it is 1.6% with them, and 0.4% without.
+The excess is from the daily dropouts that are learned, as in [QI2](bug-qi2-nightly-closed-road-is-masked.md): in the same case without any dropouts it is 0.1%. On PEMS04 it is 1.6% with them and 0.4% without, and on AMSTERDAM 2.0% and 1.1%.
+
+Learning no detected closure at all lowered the excess only to 1.8% (PEMS08) and 1.5% (PEMS04), and no nightly closure would then be expected ([patch](../experiments/wrong_forecasts/unlearned_closures.patch)).
+Many of the other dropouts begin while their detector is already dead, so that their hours have no reference.
 
 **Test.** tests/history/test_faults.py: `test_closure_that_diverts_no_traffic_for_a_workday_is_a_failure` and `test_long_closure_with_evidence_stays_closed`.
 tests/history/test_inference_limits.py: `test_adjacent_detectors_that_have_been_dead_for_days_are_not_closed`. Expected to fail there: `test_dead_detectors_without_counting_ones_nearby_are_not_closed`.
