@@ -10,7 +10,7 @@ Found by the independent tester `blocks`, a model. After a restart, 9 detectors 
 
 A site of up to 4 blocks no longer maps its files. It reads each into anonymous memory and verifies that copy, so later damage reaches no forecast, and the next save writes a new file.
 
-A larger site verifies a file whose modification time has changed within about 10 s, and all files in turn with 1% of its time. A damaged block has the flag `warming_up` until it is built again.
+A larger site verifies a file whose modification time has changed within about 10 s, and all files in turn with 1% of its time. A damaged block has the flag `warming_up` until it is built again, and no block is derived from it meanwhile.
 The first version verified all files only after a major page fault of the worker. It missed a page that another process, or a read ahead, had loaded.
 
 **Still open.** At a site of over 4 blocks, forecasts can use the damage without a flag until that verification. `test_damage_to_a_mapped_file_is_not_read_before_its_verification` is expected to fail.

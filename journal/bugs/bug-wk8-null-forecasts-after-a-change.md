@@ -8,7 +8,7 @@ Found by the independent tester `blocks`, a model. Up to 3,100 of 4,000 detector
 
 **Fix.** A new model's first step waits for all loaded blocks, like a new engine's. A start loads every valid file, and queues its differences. A worker or trainer that has inherited a forecast keeps it until all blocks are loaded. A start without any earlier forecast and without valid files still serves `null` with `warming_up`, since the alternative is 503 for all blocks.
 
-A start after a change of detectors or links that had not been loaded found no file for the changed blocks. Each file now names its detectors, and a start derives up to 6 such blocks from the former files, or 2 with a long history ([QU3](bug-qu3-derived-blocks-delay-a-start.md)). The queue then builds them from the store.
+A start after a change of detectors or links that had not been loaded found no file for the changed blocks. Each file now names its detectors, and a start derives up to 6 such blocks from the former files, or 1 to 2 with a long history ([QU3](bug-qu3-derived-blocks-delay-a-start.md)). The queue then builds them from the store.
 At 2,000 detectors with 8 days, the first forecast after an added detector had 51 nulls, and after 5 retired ones 195. It now has only the added detector's, and comes 0.5 and 1.4 s later.
 
 **Still open.** A large site that starts without an earlier forecast serves `null` for each block without a valid file: after an upgrade, after damage, or after a change of more blocks than that. `test_start_after_an_upgrade_has_every_block` is expected to fail.

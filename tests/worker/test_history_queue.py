@@ -17,7 +17,13 @@ from splitcast.history.site_history import SiteHistory
 from splitcast.settings.annotations import Annotation
 from splitcast.storage.readings.changes import ChangePlanner, run_operations
 from splitcast.storage.readings.store import ReadingStore
-from splitcast.worker import history_block_state, history_builder, history_follower, history_queue
+from splitcast.worker import (
+    history_block_state,
+    history_builder,
+    history_follower,
+    history_loader,
+    history_queue,
+)
 from splitcast.worker.history_loader import HistoryLoader
 from splitcast.worker.screening_file import ScreeningFile
 from tests.support.cluster import wait_until
@@ -275,6 +281,17 @@ def test_damaged_block_is_flagged_until_it_is_built_again(mapped_site):
     assert "warming_up" not in history.get_detector_flags(origin)
 
 
+def test_no_block_is_derived_from_a_damaged_one(mapped_site):
+    damage_files(mapped_site)
+    loader = mapped_site.loader
+    list(loader.queue._verify_mapped_files())
+    loader.queue._start_builds(loader.history.blocks)
+    partition = [(*PARTITION[0], "m"), *PARTITION[1:]]
+    history = SiteHistory(mapped_site.parameters, [*DETECTOR_IDS, "m"], LINKS, None, partition)
+    loader.add_history(history)
+    assert loader._derive_candidates(history, [history.blocks[0]]) == []
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="WK15: a read verifies no checksum")
 def test_damage_to_a_mapped_file_is_not_read_before_its_verification(mapped_site):
     damage_files(mapped_site)
@@ -489,12 +506,16 @@ def test_start_after_a_change_of_detectors_has_the_others_of_their_block(
     site.check_history()
 
 
-def test_start_leaves_the_changed_blocks_of_a_long_history_to_the_builders(store, monkeypatch):
-    site = Site(store)
-    monkeypatch.setattr("splitcast.worker.history_loader.MAX_FIRST_DERIVED_READING_COUNT", 10_000)
-    partition = [tuple("adgjb"), tuple("ehk"), PARTITION[2]]  # 8 detectors have 13,824 readings
+@pytest.mark.parametrize(("min_hub_count", "is_derived"), [(30_000, False), (20_000, True)])
+def test_start_derives_few_readings_unless_a_build_is_slow(
+    store, monkeypatch, min_hub_count, is_derived
+):
+    site = Site(store)  # it has about 20,700 readings, of which the changed blocks have 13,800
+    monkeypatch.setattr(history_loader, "MAX_FIRST_DERIVED_READING_COUNT", 10_000)
+    monkeypatch.setattr(history_loader, "MIN_HUB_READING_COUNT", min_hub_count)
+    partition = [tuple("adgjb"), tuple("ehk"), PARTITION[2]]
     history = start_without_builders(site, monkeypatch, partition)
-    assert [block.is_loaded for block in history.blocks] == [False, False, True]
+    assert [block.is_loaded for block in history.blocks] == [is_derived, is_derived, True]
 
 
 def test_start_derives_no_block_from_a_damaged_file(store, monkeypatch):

@@ -43,8 +43,9 @@ MAX_DEFERRAL_S, OVERDUE_BLOCK_SHARE = 65.0, 0.25
 # For the changes that the files lack. A start leaves the rest of them to the queue's thread.
 SMALL_START_TIMEOUT_S, LARGE_START_TIMEOUT_S = 10.0, 0.5
 MAX_SOURCE_COUNT = 40  # summed over the derived blocks; beyond it, the store is quicker to read
-# Screening them delays the whole site's start. Two full blocks of 28 days of minutes take 5 s.
-MAX_FIRST_DERIVED_BLOCK_COUNT, MAX_FIRST_DERIVED_READING_COUNT = 6, 13_500_000
+# Screening them delays the whole site's start, by 2.5 s for a full block of 28 days of minutes.
+MAX_FIRST_DERIVED_BLOCK_COUNT, MAX_FIRST_DERIVED_READING_COUNT = 6, 6_750_000
+MIN_HUB_READING_COUNT = 400_000_000  # each build reads all, so such a site derives twice as many
 BACKLOG_POLL_PERIOD_S = 0.005
 REBUILD_TIMEOUT_S = 600.0  # the queue may be failing
 
@@ -262,9 +263,11 @@ class HistoryLoader(StoreFollower):
             for block in blocks
             if (own_scopes := [x for x in scopes if any(map(block.has_detector, x.detector_ids))])
         }
+        is_hub = self.queue.count_readings(history.blocks) >= MIN_HUB_READING_COUNT
+        max_count = MAX_FIRST_DERIVED_READING_COUNT * (2 if is_hub else 1)
         if (
             len(scopes_by_block) > MAX_FIRST_DERIVED_BLOCK_COUNT
-            or self.queue.count_readings([*scopes_by_block]) > MAX_FIRST_DERIVED_READING_COUNT
+            or self.queue.count_readings([*scopes_by_block]) > max_count
         ):
             return
         for block, own_scopes in scopes_by_block.items():
@@ -299,7 +302,7 @@ class HistoryLoader(StoreFollower):
             old.parameters != history.parameters
             or any(map(old.has_detector, {*history.detector_ids} - {*old.detector_ids}))  # renamed
             or len(all_sources) > MAX_SOURCE_COUNT
-            or any(x.needs_reload or not x.is_loaded for x in all_sources)
+            or any(x.needs_reload or x.is_damaged or not x.is_loaded for x in all_sources)
             or not all(self.states[x].file.is_mapping_intact() for x in {*all_sources})
         ):
             return []
