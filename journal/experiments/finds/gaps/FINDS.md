@@ -9,7 +9,7 @@ Each script runs the unchanged programs, exits with 1 while its bug shows, and p
 - **Trigger:** The feed sends its newest 1,000 rows, and answers one window of a gap of 30 hours with 429 or 401, without `Retry-After`.
 - **Expected:** 5,490 readings. **Got:** 4,400 are missing, without a problem. **Control:** That window gets 503.
 - **Cause:** `CatchUp` (`sources/catch_up.py`) then requests the whole gap up to the present, and checks only bounded replies for a limit. A success does not reset `_was_window_refused`.
-- **Script:** `limited_feeds.py check_one_refusal`
+- **Script:** `limited_feeds.py check_one_refusal check_three_refusals`. The second case, three 403s in a row, broke the first fix.
 
 ## QT1. A filter hides a feed's limit of rows
 
@@ -25,7 +25,7 @@ Each script runs the unchanged programs, exits with 1 while its bug shows, and p
 - **Trigger:** An MQTT source's mapping has a wrong field of the value or the detector, or wrong `records`, and is then corrected.
 - **Expected:** 30 readings. **Got:** None. The wrong field of the value also causes no problem. **Control:** A wrong field of the time.
 - **Cause:** `MqttPuller._parse_run` keeps no message whose rows are absent, or are all `missing` or `unknown_detector`.
-- **Script:** `unkept_messages.py`
+- **Script:** `unkept_messages.py`. Its `check_renamed_field`, a field that the feed renames later, broke the first fix.
 
 ## Rank 2
 
@@ -39,6 +39,7 @@ Each script runs the unchanged programs, exits with 1 while its bug shows, and p
 | QT8 | U7 | A URL's padded table is first read after its padding has ended, with a `Last-Modified` of 2 hours ago. | 117 zeros are stored. | The padding has not ended. | `UrlPuller._parse_pages` never passes `is_old`. | `padded_zeros.py check_expired_padding` |
 | QT12 | U30 | Mosquitto has `max_queued_messages 100`. The source's process is paused for 2 s during 450 messages of 40 KB. | 240 are missing, without a problem, and 41 still after a restart. | The default of 1,000 | `WithholdingDetector` needs 500 consecutive ids. | `withheld_messages.py` |
 | QT13 | U7, U28 | A directory's time zone is corrected before its archived files return, or during the upgrade from 0.7.0. | 300 of 360 readings keep the wrong value, without a problem. | The files return first, or no upgrade | `OptionChanges` takes its offset from the first scan, and assumes the current options if none are saved. | `changed_options.py` |
+| QT17 | U16 | With the second fix of QT11, a feed sends only the first 4 hours of a range, and its older hours have more records. | 1,243 of 9,841 readings are missing, without a problem. It is a regression of that fix. | Equal numbers of records | A doubtful reply's halves replace its missing end, and are discarded after a larger reply. | `limited_feeds.py check_shortened_range` |
 
 ## Rank 3
 

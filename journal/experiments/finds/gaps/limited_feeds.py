@@ -18,7 +18,7 @@ class Feed:
         self.records = [x | {"valid": generator.random() >= invalid_share} for x in records]
         self.flows = {(x["time"], x["id"]): x["count"] for x in self.records if x["valid"]}
         self.end, self.outage_s, self.detector_ids = now - outage_s, outage_s, detector_ids
-        self.max_range_s = self.max_row_count = None
+        self.max_range_s = self.max_row_count = self.max_served_s = None
         self.ranges_s, self.delay_s, self.sort_field = [], 0, "time"
         self.statuses, self.is_descending = {}, False  # the errors by the request's number
         self.url = region.start_http_server(lambda handler: self.answer_request(handler))
@@ -32,6 +32,7 @@ class Feed:
         if self.max_range_s and end - start > self.max_range_s:
             return base.send_response(handler, "the range is too long", 400)
         time.sleep(self.delay_s)
+        end = min(end, start + self.max_served_s) if self.max_served_s else end
         rows = [x for x in self.records if start <= x["time"] < min(end, self.end)]
         rows.sort(key=lambda x: x[self.sort_field], reverse=self.is_descending)
         rows = rows[: self.max_row_count]
@@ -104,10 +105,35 @@ def check_one_refusal(region):
     return check_gap(site, feed, 30)
 
 
+def check_three_refusals(region):
+    """QT11: three requests in a row get 403, as from a firewall's rate limit. The control: 503."""
+    site = start_outage(region, feed := Feed(region, 30 * 3600), 30)
+    feed.max_row_count, feed.is_descending = 1000, True
+    feed.statuses = dict.fromkeys([2, 3, 4], 503 if base.IS_CONTROL else 403)
+    return check_gap(site, feed, 45)
+
+
+def check_shortened_range(region):
+    """QT17: the feed sends only the first 4 hours of a range, and lacks more of its newer records.
+
+    In the control, it lacks none.
+    """
+    feed = Feed(region, 30 * 3600, "abcdef")
+    if not base.IS_CONTROL:
+        generator, count = random.Random(1), len(feed.records)
+        feed.records = [x for i, x in enumerate(feed.records) if generator.random() > i / count / 5]
+        feed.flows = {(x["time"], x["id"]): x["count"] for x in feed.records}
+    site = start_outage(region, feed, 10)
+    feed.max_served_s, feed.statuses = 4 * 3600, {1: 503}
+    return check_gap(site, feed, 25)
+
+
 run_selected_cases(
     check_filtered_rows,
     check_tight_row_limit,
     check_short_outage,
     check_window_after_errors,
     check_one_refusal,
+    check_three_refusals,
+    check_shortened_range,
 )

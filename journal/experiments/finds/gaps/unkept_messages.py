@@ -9,7 +9,7 @@ import time
 from support import base, pulls, run_selected_cases
 
 
-def check_corrected_mapping(region, **wrong_keys):
+def check_corrected_mapping(region, first_record=None, **wrong_keys):
     site, url = region.create_site(), f"mqtt://127.0.0.1:{base.BROKER_PORT}/t"
     region.start_broker()
     keys = {"time": "ts"} if base.IS_CONTROL else wrong_keys
@@ -18,6 +18,9 @@ def check_corrected_mapping(region, **wrong_keys):
     site.start_and_wait()
     region.wait_for_subscriber()
     publisher, start = pulls.connect_publisher(region), base.get_past_time(3600)
+    if first_record:
+        publisher.publish("t", json.dumps([first_record]), qos=1).wait_for_publish()
+        base.wait_until(site.export_flows, 30, "the first message is not stored")
     flows = {(start + 60 * index, d): 1 + index for index in range(10) for d in "abc"}
     for (t, d), flow in flows.items():
         record = {"id": d, "name": f"Road {d}", "time": t, "count": flow}
@@ -45,4 +48,13 @@ def check_records_field(region):
     return check_corrected_mapping(region, records="rows")
 
 
-run_selected_cases(check_value_field, check_detector_field, check_records_field)
+def check_renamed_field(region):
+    """The mapping fits until the feed renames a field, and is corrected within 10 minutes."""
+    timestamp = base.get_past_time(7200)
+    record = {"id": "a", "time": timestamp, "ts": timestamp, "count": 1, "volume": 1}
+    return check_corrected_mapping(region, record, value="volume")
+
+
+run_selected_cases(
+    check_value_field, check_detector_field, check_records_field, check_renamed_field
+)
