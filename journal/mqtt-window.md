@@ -26,9 +26,9 @@ No gap shows that the end of a burst is missing, so a second of silence after 50
 
 ## Cost
 
-In one run of 40,000 messages in 60 s, the source used 13 s of CPU time, against 5.3 s for the 86% that it received before.
+For 40,000 messages in 60 s, the source uses 11.4 to 12.7 s of CPU time instead of 7.1 to 7.4 s, in three runs side by side. The worker uses 29 to 32 s either way. Decoding the properties of MQTT 5 explains 0.8 s of that.
 
 ## Limits
 
-- A broker whose `max_queued_messages` is under 500 may withhold messages unnoticed until the next connection.
+- With a `max_queued_messages` under 500, a gap counts after 20 messages and 64 KB ([QT12](bugs/bug-qt12-short-queue-withholds-messages.md)). A broker that withholds earlier is not noticed.
 - While no replica is connected, only the broker's queue counts. Mosquitto 2.0.11 counts the unacknowledged messages toward it.

@@ -6,7 +6,7 @@ Found by the model that fixed QE6, by reading. An uploader writes a day's table 
 
 **Cause.** The site judged each input alone, and as of the present.
 
-**Fix.** A file is judged as of the later of its change and modification times, and a reply as of its `Last-Modified`. The source saves the last time that any input has shown to be padding. Up to that time, the last zeros that had not ended when their table was written are omitted. That covers the interval in progress, and a table's last 3 minutes. [source-state.md](../source-state.md) has the other options.
+**Fix.** A file is judged as of the later of its change and modification times, and a reply as of its `Last-Modified`. The source saves the last row of each table that has shown padding. In any version of such a table, the last zeros that had not ended when their table was written are omitted. That covers the interval in progress, and a table's last 3 minutes. [source-state.md](../source-state.md) has the other options.
 
 **Still open.** If the source has seen no version of a table whose zeros reach over 3 minutes ahead, its zeros are stored. A feed whose clock is ahead sends the same bytes for an empty road, and dropping those was QE15. A stale reply without `Last-Modified` equals that of an empty road too, and so does a padded message.
 

@@ -13,7 +13,7 @@ def read_flows(text, **options):
 
 
 EXPECTED = {(-465, "a"): 1, (-180, "a"): 2, (255, "a"): 3, (540, "a"): 4}
-ROWS = [("12:15", "AM", 1), ("5:00", "a.m.", 2), ("12:15", "pm", 3), ("05:00", "PM", 4)]
+ROWS = [("12:15", "AM", 1), ("5:00", "a.m.", 2), ("12:15", "pm", 3), ("05:00", "p.\xa0m.", 4)]
 
 
 @pytest.mark.parametrize(
@@ -28,6 +28,11 @@ def test_meridiem_column_is_a_part_of_the_time(header, row):
     assert read_flows(" / ".join([header, *(row.format(*item) for item in ROWS)])) == EXPECTED
 
 
+def test_single_letters_are_read_under_the_label():
+    rows = (f"@ {clock},{cell[0]},a,{flow}" for clock, cell, flow in ROWS)
+    assert read_flows(" / ".join(["time,AM/PM,id,flow", *rows])) == EXPECTED
+
+
 @pytest.mark.parametrize("label", ["AM/PM", "Peak"])
 @pytest.mark.parametrize("time", ["@ 17:00", "@ 5:00 PM", "@T17:00:00Z"])
 def test_meridiem_that_agrees_with_the_time_changes_nothing(label, time):
@@ -37,6 +42,8 @@ def test_meridiem_that_agrees_with_the_time_changes_nothing(label, time):
 @pytest.mark.parametrize(
     "text",
     [
+        "time,AM/PM,id,flow / @ 5:00,,a,4",
+        "time,AM/PM,id,flow / @ 5:00,nachm.,a,4",
         "time,Peak,id,flow / @ 5:00,PM,a,4",
         "date,time,AM/PM,id,flow / @,5:00-5:15,PM,a,4",
         "date,start,end,AM/PM,id,flow / @,5:00,5:15,PM,a,4",

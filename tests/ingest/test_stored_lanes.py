@@ -88,3 +88,14 @@ def test_import_that_omits_a_lane_gives_no_partial_sum(tmp_path):
     paths[0].write_text(format_lanes(1, 0) + format_lanes(1, 1).partition("\n")[2])
     invoke_command("import", site, paths[0], paths[2], "--overwrite", *options)  # a corrected file
     assert list_flows(site) == ["5", "5", "5"]
+
+
+def test_import_that_fills_a_hole_needs_the_lanes_around_it(tmp_path):
+    site, path = create_sites(tmp_path) / "north", tmp_path / "lanes.csv"
+    options = [f"--{name.replace('_', '-')}={value}" for name, value in OPTIONS.items()]
+    for minute in (0, 20):
+        path.write_text(format_lanes(2, minute))
+        invoke_command("import", site, path, *options)
+    path.write_text(format_lanes(1, 10))
+    with pytest.raises(InputError, match="lacks a lane"):
+        invoke_command("import", site, path, *options)

@@ -24,7 +24,15 @@ def test_note_on_end_times_needs_the_time_position(note):
     assert read_flows(parse_table, text, ignore_notes="true") == {(15, "a"): 7}
 
 
-@pytest.mark.parametrize("note", ["Week ending 17 March", "West End of the bridge"])
+@pytest.mark.parametrize(
+    "note",
+    [
+        "Week ending 17 March",
+        "Report for the period ending 2027-01-09",
+        "Period ending March 17",
+        "West End of the bridge",
+    ],
+)
 def test_other_end_in_a_note_changes_nothing(note):
     assert read_flows(parse_table, f"{note} / time,id,flow / @T08:15Z,a,7") == {(15, "a"): 7}
 

@@ -1,10 +1,13 @@
 """A feed with history fills any gap, in pieces, while its live readings are stored."""
 
 import json
+from itertools import count
 
 import pytest
 
 from splitcast.sources import catch_up, http_pages
+from splitcast.sources.polls import SourceError
+from splitcast.sources.window_length import WindowLength
 from tests.sources.test_http_source import create_mapping, get_query, list_codes
 from tests.support.feed_servers import format_reply, run_feed_server
 from tests.support.readings import START
@@ -109,7 +112,15 @@ def test_gap_is_not_closed_by_a_limited_reply_or_an_error_page(site, wall_clock,
     assert site.get_flows() == list_flows()
 
 
-def fill_limited_gap(site, wall_clock, select_rows, query="&until={{now:unix}}", hour_count=30):
+def fill_limited_gap(
+    site,
+    wall_clock,
+    select_rows,
+    query="&until={{now:unix}}",
+    hour_count=30,
+    overlap=3600,
+    **fields,
+):
     """Return the poll that shows the outcome, and the number of missing readings.
 
     `select_rows` may return an HTTP status instead of rows.
@@ -126,14 +137,16 @@ def fill_limited_gap(site, wall_clock, select_rows, query="&until={{now:unix}}",
     wall_clock.now = START + 300
     with run_feed_server(answer_request) as feed:
         url = feed.url + "/?since={{since:unix}}" + query
-        site.start_source(create_mapping(format="csv", records="@"), url=url)
+        site.start_source(
+            create_mapping(**{"format": "csv", "records": "@"} | fields), url=url, overlap=overlap
+        )
         site.run_poll()
-        wall_clock.now += 3600 * hour_count
+        wall_clock.now += int(3600 * hour_count)
         first_poll = site.run_poll()
         for _ in range(120):
             poll = site.run_poll()
     assert not site.service.read_saved_source("feed").state.progress.gaps
-    return poll if query else first_poll, 2 * (5 + 60 * hour_count) - len(site.get_flows())
+    return poll if query else first_poll, 2 * int(5 + 60 * hour_count) - len(site.get_flows())
 
 
 @pytest.mark.parametrize("status", [400, 504])
@@ -153,6 +166,52 @@ def test_gap_is_filled_in_any_order_of_a_limited_reply(site, wall_clock, order, 
         site, wall_clock, lambda rows: sorted(rows, key=order)[:500], hour_count=hour_count
     )
     assert (poll.errors, missing_count) == ([], 0)
+
+
+@pytest.mark.parametrize("fields", [{"where": "id != 'x'"}, {"records": "[@] | [?id != 'x']"}])
+def test_gap_is_filled_if_the_mapping_omits_some_of_the_limited_rows(site, wall_clock, fields):
+    def select_rows(rows):
+        rows = sorted(rows, key=lambda row: row[::-1])
+        omitted = [(time, "x") for time, _ in rows[: len(rows) // 30]]
+        return [*omitted, *rows][:500]
+
+    assert fill_limited_gap(site, wall_clock, select_rows, hour_count=12, **fields)[1] == 0
+
+
+@pytest.mark.parametrize("hour_count", [0.05, 1])
+def test_gap_is_filled_if_a_regular_poll_almost_reaches_the_limit(site, wall_clock, hour_count):
+    def select_rows(rows):
+        return sorted(rows, key=lambda row: row[::-1])[:14]
+
+    assert (
+        fill_limited_gap(site, wall_clock, select_rows, hour_count=hour_count, overlap=300)[1] == 0
+    )
+
+
+@pytest.mark.parametrize("status", [403, 429])
+@pytest.mark.parametrize("order", [lambda x: -x[0], lambda x: x[::-1]], ids=range(2))
+def test_refused_window_does_not_let_a_limited_reply_close_the_gap(site, wall_clock, status, order):
+    def select_rows(rows):
+        return status if next(request_numbers) == 2 else sorted(rows, key=order)[:500]
+
+    request_numbers = count()
+    assert fill_limited_gap(site, wall_clock, select_rows, hour_count=12)[1] == 0
+
+
+def test_live_polls_resume_at_a_feed_that_refuses_the_backlog(site, wall_clock):
+    def select_rows(rows):
+        return 400 if len(rows) > 14 else rows
+
+    assert fill_limited_gap(site, wall_clock, select_rows, hour_count=0.05, overlap=300)[1] == 0
+
+
+def test_window_grows_back_after_errors_although_the_replies_are_slow():
+    length = WindowLength(3600, 60)
+    for _ in range(5):
+        length.observe_failure(SourceError("source_unreachable", ""), length.seconds)
+    for _ in range(7):
+        length.observe_success(is_quick=False)
+    assert length.seconds == 3600
 
 
 def test_rows_that_no_request_can_select_are_reported(site, wall_clock):

@@ -5,6 +5,7 @@ import json
 import pytest
 
 from splitcast.errors import InputError
+from splitcast.sources.option_changes import OptionChanges
 from tests.cli.test_changes import invoke_command
 from tests.sources.test_directory_and_mqtt_sources import read_all_files, write_file
 from tests.sources.test_http_source import create_mapping, list_codes
@@ -31,6 +32,38 @@ def test_corrected_time_position_replaces_the_shifted_values(site, tmp_path, pol
     write_minute(directory, "revision.json", 4, 50, 0)
     read_all_files(site)
     assert [site.get_flows()[minute, "a"] for minute in range(1, 6)] == [10, 11, 12, 13, 50]
+
+
+@pytest.mark.parametrize(
+    "event",
+    [
+        "archive",
+        pytest.param(
+            "upgrade",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="QT13: 0.7.0 has not saved its options"
+            ),
+        ),
+    ],
+)
+def test_corrected_time_position_applies_after(site, tmp_path, monkeypatch, event):
+    for name in ("in", "archive"):
+        (tmp_path / name).mkdir()
+    for minute in range(5):
+        write_minute(tmp_path / "in", f"{minute}.json", minute, 10 + minute, 900 - 60 * minute)
+    with monkeypatch.context() as patch:
+        if event == "upgrade":
+            patch.setattr(OptionChanges, "adjust_poll", lambda *_: None)
+        site.start_source(create_mapping(time_position="end"), directory=str(tmp_path / "in"))
+        read_all_files(site)
+    names = [f"{minute}.json" for minute in range(4)] * (event == "archive")
+    for origin, target in (("in", "archive"), ("archive", "in")):
+        for name in names:
+            (tmp_path / origin / name).rename(tmp_path / target / name)
+        if target == "archive":
+            site.start_source(create_mapping(), directory=str(tmp_path / "in"))
+        read_all_files(site)
+    assert [site.get_flows()[minute, "a"] for minute in range(1, 6)] == [10, 11, 12, 13, 14]
 
 
 @pytest.mark.parametrize("poll_count", range(5))

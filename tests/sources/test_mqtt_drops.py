@@ -72,23 +72,42 @@ def test_whole_window_of_lost_acknowledgments_replaces_no_correction(site, tmp_p
 
 
 @needs_mosquitto
-@pytest.mark.parametrize("refusal", [b"\x20\x02\x00\x01", b""])
-def test_broker_without_version_5_gets_version_3_1_1(site, tmp_path, refusal):
+def test_messages_that_a_short_queue_withholds_are_stored(site, tmp_path):
+    with run_broker(tmp_path, settings=["max_queued_messages 100"]) as broker:
+        site.start_source(create_mapping(), mqtt=broker.url)
+        site.run_poll()
+        for minute in range(0, 450, 50):
+            broker.publish_messages(*(format_message(minute + x, 1, 60_000) for x in range(50)))
+        site.start_source(create_mapping(), mqtt=broker.url)
+        site.wait_for_flows({(-minute, "a"): 1 for minute in range(450)})
+
+
+@needs_mosquitto
+@pytest.mark.parametrize(
+    ("refusal", "refusal_count", "expected_versions"),
+    [(b"\x20\x02\x00\x01", 9, [5, 4]), (b"", 9, [5, 4, 5, 4]), (b"", 1, [5, 4, 5])],
+)
+def test_only_a_broker_without_version_5_gets_version_3_1_1(
+    site, tmp_path, refusal, refusal_count, expected_versions
+):
     def copy_bytes(source, target):
         with suppress(OSError):
             while content := source.recv(65536):
                 target.sendall(content)
 
     def serve_connections():
-        with listener.accept()[0] as first:
-            versions.append(first.recv(65536)[8])
-            first.sendall(refusal)
-        second = stack.enter_context(listener.accept()[0])
-        versions.append(second.recv(9, socket.MSG_PEEK)[8])
-        address = "127.0.0.1", urlsplit(broker.url).port
-        upstream = stack.enter_context(socket.create_connection(address))
-        threading.Thread(target=copy_bytes, args=(upstream, second), daemon=True).start()
-        copy_bytes(second, upstream)
+        for _ in expected_versions:
+            client = stack.enter_context(listener.accept()[0])
+            versions.append(client.recv(9, socket.MSG_PEEK)[8])
+            if versions[-1] == 5 and versions.count(5) <= refusal_count:
+                client.recv(65536)
+                client.sendall(refusal)
+                client.shutdown(socket.SHUT_WR)
+                continue
+            address = "127.0.0.1", urlsplit(broker.url).port
+            upstream = stack.enter_context(socket.create_connection(address))
+            for ends in ((upstream, client), (client, upstream)):
+                threading.Thread(target=copy_bytes, args=ends, daemon=True).start()
 
     with run_broker(tmp_path) as broker, ExitStack() as stack:
         listener, versions = stack.enter_context(socket.create_server(("127.0.0.1", 0))), []
@@ -97,7 +116,7 @@ def test_broker_without_version_5_gets_version_3_1_1(site, tmp_path, refusal):
         assert not site.run_poll().errors
         broker.publish_messages(format_csv(5))
         site.wait_for_flows({(0, "a"): 5})
-    assert versions == [5, 4]
+    assert versions == expected_versions
 
 
 @needs_mosquitto

@@ -67,6 +67,32 @@ def test_end_times_that_had_passed_at_the_upload_are_stored(site, publish_table)
     assert site.get_flows() == {(-1, "a"): 1, (0, "a"): 5, (1, "a"): 6}
 
 
+def test_table_that_is_first_read_after_its_end_leaves_no_zeros(site, tmp_path, wall_clock):
+    headers = {"Date": formatdate(wall_clock.now), "Last_Modified": formatdate(START + 130)}
+    with run_feed_server(lambda _: format_reply(format_hour([5, 6]), **headers)) as feed:
+        site.start_source(url=feed.url)
+        site.run_poll()
+    assert site.get_flows() == {(0, "a"): 5, (1, "a"): 6}
+
+
+def test_slow_reply_is_judged_as_of_its_arrival(site, wall_clock):
+    def answer_request(_):
+        wall_clock.now = START + 122
+        return format_reply(format_hour([5]))
+
+    wall_clock.now = START + 118
+    with run_feed_server(answer_request) as feed:
+        site.start_source(url=feed.url)
+        site.run_poll()
+    assert site.get_flows() == {(0, "a"): 5, (1, "a"): 0}
+
+
+def test_padding_of_one_table_omits_no_zero_of_another(site, publish_table):
+    publish_table(65, format_hour([5]))
+    publish_table(115, f"timestamp,detector_id,flow\n{START},b,3\n{START + 60},b,0\n")
+    assert site.get_flows() == {(0, "a"): 5, (0, "b"): 3, (1, "b"): 0}
+
+
 def test_running_count_of_a_padded_table_is_stored(site, publish_table):
     publish_table(90, format_hour([5, 2]))
     publish_table(150, format_hour([5, 4, 1]))

@@ -18,7 +18,9 @@ from tests.support.readings import START, create_configuration
 
 
 @needs_mosquitto
-@pytest.mark.parametrize("fields", [{"format": "xml"}, {"time": "id"}])
+@pytest.mark.parametrize(
+    "fields", [{"format": "xml"}, {"time": "id"}, {"detector": "t"}, {"records": "items"}]
+)
 @pytest.mark.parametrize("max_count", [2, 10])
 def test_unreadable_messages_are_stored_once_the_mapping_is_corrected(
     site, tmp_path, monkeypatch, fields, max_count
@@ -43,8 +45,33 @@ def test_unreadable_messages_are_stored_once_the_mapping_is_corrected(
     assert not any("unreadable" in x for x in site.service.read_saved_source("feed").documents)
 
 
+@needs_mosquitto
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_messages_without_a_value_are_kept_once_no_other_has_one(
+    site, tmp_path, monkeypatch, is_silent
+):
+    with run_broker(tmp_path) as broker:
+        site.start_source(create_mapping(), mqtt=broker.url)
+        site.run_poll()
+        for minute, key in enumerate(["n", "count", "count"]):  # the feed renames its field
+            if is_silent and minute == 2:
+                monkeypatch.setattr(mqtt_unreadable, "MAX_SILENCE_S", 0)
+            broker.publish_messages(
+                json.dumps({"rows": [{"id": "a", "t": START + 60 * minute, key: 5}]})
+            )
+            site.run_polls(lambda poll: poll.is_acknowledged)
+        site.run_poll()
+        flow = {"value": "count", "unit": "veh/interval"}
+        site.start_source(create_mapping(flow=flow), mqtt=broker.url)
+        site.run_polls(lambda poll: not poll.results)
+    assert len(site.get_flows()) == (3 if is_silent else 1)
+
+
 @pytest.mark.parametrize(("max_bytes", "minutes"), [(10**6, range(11)), (0, [0, 1, 10])])
-def test_url_without_history_is_polled_while_writes_fail(site, monkeypatch, max_bytes, minutes):
+@pytest.mark.parametrize("has_session", [False, True])
+def test_url_without_history_is_polled_while_writes_fail(
+    site, monkeypatch, max_bytes, minutes, has_session
+):
     def call_worker(message):
         if isinstance(message, ReadSavedSource):
             return site.service.read_saved_source("feed")
@@ -53,7 +80,9 @@ def test_url_without_history_is_polled_while_writes_fail(site, monkeypatch, max_
                 raise EOFError
             assert clock.monotonic() > 590
             return None
-        is_writable = message.pull.update.begins_session or clock.monotonic() > 590
+        is_writable = (
+            has_session and message.pull.update.begins_session
+        ) or clock.monotonic() > 590
         return is_writable and not site.store_message(message).is_conflict
 
     clock = http_source.time

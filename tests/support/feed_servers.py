@@ -55,7 +55,7 @@ def run_feed_server(answer_request, tls_context=None):
 
 
 @contextmanager
-def run_broker(directory, password=None):
+def run_broker(directory, password=None, settings=()):
     """With `password`, the broker admits only the user "site"."""
     reservation = socket.socket()  # while it is bound, the kernel assigns its port to no other
     reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
@@ -67,7 +67,7 @@ def run_broker(directory, password=None):
             ["mosquitto_passwd", "-c", "-b", directory / "users", "site", password], check=True
         )
         lines.append(f"password_file {directory / 'users'}")
-    path.write_text("\n".join(lines) + "\n")
+    path.write_text("\n".join([*lines, *settings]) + "\n")
     authentication = password and {"username": "site", "password": password}
 
     def publish_messages(*payloads, retain=False, topic="traffic/loops"):

@@ -4,6 +4,7 @@ If the request has {{now}}, a gap is requested in windows, the newest first, and
 window is saved as progress. Otherwise it is one reply, of any number of pages.
 """
 
+import math
 import shutil
 import tempfile
 import time
@@ -16,34 +17,43 @@ import xxhash
 from msgspec.structs import replace
 
 from splitcast.ingest.samples.timestamps import format_timestamp
-from splitcast.schema.time_grid import DAY_S, HOUR_S
+from splitcast.schema.time_grid import HOUR_S
 from splitcast.sources.documents import DocumentReader
 from splitcast.sources.held_documents import DROP_REPORT_DURATION_S
 from splitcast.sources.http_client import MAX_MEMORY_BYTES, Download
 from splitcast.sources.http_pages import MAX_PAGE_COUNT, REPLY, PageFetcher
 from splitcast.sources.polls import Poll, SourceClock, SourceError
 from splitcast.sources.row_limit import RowLimit, Window
+from splitcast.sources.window_length import WindowLength
 from splitcast.storage.readings.operations import SourceProgress
 
 PIECE_DURATION_S = 1.0  # of the requests whose pages are stored together
 MAX_PIECE_BYTES = 16_000_000  # unless one page is larger
 MAX_REPLY_PAGE_COUNT = 1_000_000
 MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 2.0, 600.0
+MAX_REFUSAL_COUNT = 2  # of windows, after which a feed that has accepted none is given no more
 # A body without a list of records may be an error, so it ends a window only after this time.
 EMPTY_BODY_DURATION_S, EMPTY_BODY_RETRY_DELAY_S = 600.0, 60.0
+
+
+class _Request(NamedTuple):
+    start: int
+    end: int
+    since: int
+    is_bounded: bool  # otherwise {{now}} is the present, and not `end`
 
 
 class _Rows(NamedTuple):
     """Those of one reply."""
 
-    row_count: int
+    record_count: int
     oldest: int
     newest: int
 
     def add_poll(self, poll: Poll) -> "_Rows":
         oldest = min(self.oldest, poll.find_oldest_timestamp() or self.oldest)
         newest = max(self.newest, poll.find_newest_timestamp())
-        return _Rows(self.row_count + poll.count_rows(), oldest, newest)
+        return _Rows(self.record_count + poll.count_records(), oldest, newest)
 
 
 class CatchUp:
@@ -54,15 +64,15 @@ class CatchUp:
     ) -> None:
         self._reader, self._clock, self.progress = reader, clock, progress
         self._interval_s = reader.task.configuration.manifest.parameters.interval_s
-        self._window_s = max(int(reader.settings.overlap), HOUR_S)
+        self._length = WindowLength(reader.settings.overlap, self._interval_s)
         self._has_upper_bound = "now" in reader.settings.list_placeholders()
-        self._was_window_refused = False
+        self._was_window_refused, self._refusal_count = False, 0.0
         self._pieces: Generator[Poll, None, None] | None = None  # of the current window
         self._retry_delay_s, self._retry_time = MIN_RETRY_DELAY_S, 0.0
         self._error: SourceError | None = None
         # By window: the monotonic time of its first empty body, and the progress's timestamp then
         self._empty_windows: dict[tuple[int, int], tuple[float, int]] = {}
-        self._row_limit = RowLimit(reader.settings.overlap, self._interval_s)
+        self._row_limit = RowLimit(reader.task.source.mapping, self._interval_s)
         self._is_verifying = False  # the gaps only check a live reply, and none has failed
         self._loss: tuple[float, SourceError] | None = None  # with the end of its report
 
@@ -83,7 +93,7 @@ class CatchUp:
         """`poll` has requested all from `start`. A gap remains if that is after the position."""
         progress, position = self.progress, self.get_position()
         oldest, newest = poll.find_oldest_timestamp(), poll.find_newest_timestamp()
-        may_be_limited = self._row_limit.observe_live_reply(poll.count_rows(), newest - start)
+        may_be_limited = self._row_limit.observe_live_reply(poll.count_records(), newest - start)
         may_be_limited &= self._has_upper_bound and not has_pages
         # The feed had a reading at the position, so a reply without it lacks its oldest rows.
         is_cut = self.compute_since(start) < position == progress.timestamp
@@ -92,7 +102,7 @@ class CatchUp:
             progress = replace(progress, first_timestamp=start) if newest else progress
         elif position < start or (self._has_upper_bound and (may_be_limited or is_cut)):
             self._is_verifying = position >= start and not is_cut and not progress.gaps
-            end = newest if may_be_limited else max(start, oldest * is_cut)
+            end = max(newest, int(time.time())) if may_be_limited else max(start, oldest * is_cut)
             progress = replace(progress, gaps=(*progress.gaps, (position, end)))
         elif is_cut:
             self._report_loss(position, oldest)
@@ -127,15 +137,12 @@ class CatchUp:
         error = SourceError("source_dropped", message + " or {{now}}")
         self._loss = time.monotonic() + DROP_REPORT_DURATION_S, error
 
-    def _iterate_window(self, gap: tuple[int, int]) -> Generator[Poll, None, None]:
-        # A feed may refuse a {{now}} in the past, so every other attempt then has the present.
-        is_bounded = self._has_upper_bound and not self._was_window_refused
-        start, end = max(gap[0], gap[1] - self._window_s) if is_bounded else gap[0], gap[1]
-        remaining = [(gap[0], start)] * (gap[0] < start)
-        piece_count, start_time, last = 0, time.monotonic(), []
-        rows = _Rows(0, end, 0)
+    def _iterate_window(self, gap: Window) -> Generator[Poll, None, None]:
+        request = self._plan_request(gap)
+        start, end, since, is_bounded = request
+        piece_count, start_time, rows, ends, last = 0, time.monotonic(), _Rows(0, end, 0), [], []
         try:
-            since, until = self.compute_since(start), end if is_bounded else 0
+            until = end if is_bounded else 0
             with closing(PageFetcher(self._reader, since, until, must_be_complete=True)) as fetcher:
                 for poll in self._iterate_pieces(fetcher):
                     wait = self._reader.find_wait(poll.results)
@@ -149,20 +156,29 @@ class CatchUp:
             if fetcher.is_end_uncertain and not self._confirm_empty_body(start, end, fetcher):
                 last = [(start, end)]
             else:
-                remaining = self._list_missing_ends(start, end, rows, is_bounded) + remaining
                 is_quick = piece_count == 1 and time.monotonic() - start_time < PIECE_DURATION_S
-                is_divisible = is_bounded and fetcher.request_count == 1
-                last = self._observe_reply(start, end, rows.row_count, is_divisible, is_quick)
+                ends = self._list_missing_ends(start, end, rows, is_bounded)
+                last = self._observe_reply(request, rows, fetcher.request_count > 1, is_quick)
             self._error, self._retry_delay_s = None, MIN_RETRY_DELAY_S
         except SourceError as error:
-            self._observe_failure(error, is_bounded, end - start)
+            self._observe_failure(error, request)
             last = [(start, end)]  # so that it holds up no other window
-        others = self._row_limit.remove_whole_windows(self.progress.gaps[1:])
-        poll, gaps = Poll(has_backlog=True), (*remaining, *others, *last)
-        self._save_progress(poll, replace(self.progress, gaps=gaps))
+        remaining = [(gap[0], start)] * (gap[0] < start)
+        gaps = self._row_limit.remove_whole_windows(
+            (*ends, *remaining, *self.progress.gaps[1:], *last)
+        )
+        self._save_progress(poll := Poll(has_backlog=True), replace(self.progress, gaps=gaps))
         if not gaps:
             self._empty_windows.clear()
         yield poll
+
+    def _plan_request(self, gap: Window) -> _Request:
+        # A feed may refuse a {{now}} in the past, so the attempt after a refusal has the present.
+        is_bounded = self._has_upper_bound and not self._was_window_refused
+        if is_bounded and self._row_limit.is_half(gap):
+            return _Request(*gap, (gap[0] // self._interval_s - 1) * self._interval_s, True)
+        start = max(gap[0], gap[1] - self._length.seconds) if is_bounded else gap[0]
+        return _Request(start, gap[1], self.compute_since(start), is_bounded)
 
     def _list_missing_ends(
         self, start: int, end: int, rows: _Rows, is_bounded: bool
@@ -173,19 +189,27 @@ class CatchUp:
         return windows + [(start, rows.oldest)] * (is_bounded and lacks_start)
 
     def _observe_reply(
-        self, start: int, end: int, row_count: int, is_divisible: bool, is_quick: bool
+        self, request: _Request, rows: _Rows, has_pages: bool, is_quick: bool
     ) -> list[Window]:
-        """Choose the length of the next window, and return the halves to request again, if any."""
-        limit, duration_s = self._row_limit, end - start
-        is_tie = row_count == limit.max_count
-        if not (limit.observe_count(row_count) and is_divisible) or limit.is_undivided(duration_s):
-            if is_quick:
-                self._window_s = max(min(2 * self._window_s, DAY_S), self._window_s)
-            return []
-        # A later reply with more rows, or with fewer, shows that one of the two is whole.
-        factor = 0.5 if is_tie else 2 if is_quick and duration_s <= DAY_S // 2 else 0.9
-        self._window_s = max(int(factor * duration_s), self._interval_s)
-        return limit.divide_window(start, end)
+        """Return the windows to request again, since the reply may be cut off."""
+        (start, end, since, is_bounded), limit = request, self._row_limit
+        is_tie, is_half = rows.record_count <= limit.max_count, limit.is_half((start, end))
+        is_doubtful = limit.observe_count(rows.record_count) and not has_pages
+        if not is_bounded:
+            if self._refusal_count >= MAX_REFUSAL_COUNT or not self._has_upper_bound:
+                return []
+            self._was_window_refused = False
+            return [(start, end)] * (is_doubtful or rows.oldest > start + self._interval_s)
+        self._refusal_count = -math.inf  # the feed accepts a {{now}} in the past
+        # A shorter range would not help if the feed does not keep to this one.
+        excess_s = max(since - rows.oldest, rows.newest - end, 2 * self._interval_s)
+        is_doubtful &= end - start > excess_s or not is_half
+        if is_doubtful and not is_half:
+            self._length.observe_doubt(end - start, is_quick, is_tie, limit.share)
+        elif not is_half:
+            self._length.observe_success(is_quick)
+        first = start if is_half else since
+        return limit.divide_window(first, end, rows.record_count) if is_doubtful else []
 
     def _confirm_empty_body(self, start: int, end: int, fetcher: PageFetcher) -> bool:
         """Return whether the window has kept its empty body while the feed sent new readings."""
@@ -203,13 +227,13 @@ class CatchUp:
         )
         return False
 
-    def _observe_failure(self, error: SourceError, is_bounded: bool, duration_s: int) -> None:
+    def _observe_failure(self, error: SourceError, request: _Request) -> None:
         self._error, self._is_verifying = error, False
-        self._was_window_refused = (
-            is_bounded and error.code == "source_refused" and not error.retry_after_s
-        )
-        if is_bounded and not error.retry_after_s:  # a feed may answer a long range in any way
-            self._window_s = max(duration_s // 2, self._interval_s)
+        is_refused = error.code == "source_refused" and not error.is_unrelated_to_request
+        self._was_window_refused = request.is_bounded and is_refused and not error.retry_after_s
+        self._refusal_count += self._was_window_refused
+        if request.is_bounded:
+            self._length.observe_failure(error, request.end - request.start)
         self._retry_time = time.monotonic() + max(self._retry_delay_s, error.retry_after_s)
         self._retry_delay_s = min(2 * self._retry_delay_s, MAX_RETRY_DELAY_S)
 

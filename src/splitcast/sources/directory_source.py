@@ -114,7 +114,7 @@ class DirectoryPuller:
         is_backlog_long = new_count * self._read_duration_s > MAX_ORDERED_BACKLOG_S
         for file in files:
             source_time = self._index.source_times[file]
-            if source_time < self._stored_time:
+            if source_time < self._stored_time or self._options.has_read_time(source_time):
                 self._uninspected.append(file)
                 heapq.heappush(self._queue, (_Priority.REPETITION, 0, -source_time, file))
             elif not self._load_site_table(file):

@@ -28,6 +28,10 @@ PUBLIC_HEADERS = {
     "User-Agent": "splitcast",
 }
 VALIDATOR_HEADERS = {"ETag": "If-None-Match", "Last-Modified": "If-Modified-Since"}
+UNRELATED_STATUSES = (
+    HTTPStatus.UNAUTHORIZED,
+    HTTPStatus.TOO_MANY_REQUESTS,
+)
 BODY_PRESERVING_STATUSES = (307, 308)
 COMPLETE_STATUSES = (200, 203)  # a proxy may send the second
 DEFAULT_PORTS = {"http": 80, "https": 443}
@@ -220,6 +224,7 @@ def _build_status_error(response: httpx.Response, name: str) -> SourceError:
     is_temporary = response.is_server_error
     message = f"{name} has the HTTP status {status} {httpx.codes.get_reason_phrase(status)}"
     error = SourceError("source_unreachable" if is_temporary else "source_refused", message.strip())
+    error.is_unrelated_to_request = status in UNRELATED_STATUSES
     with suppress(ValueError, OverflowError):
         is_number = text.isdecimal()
         delay_s = int(text) if is_number else parsedate_to_datetime(text).timestamp() - time.time()

@@ -10,6 +10,7 @@ from functools import partial
 from typing import IO
 
 from splitcast.ingest.samples.report import ParsedReadings
+from splitcast.ingest.samples.samples import MAX_CLOCK_SKEW_S
 from splitcast.ingest.samples.source import FILTERED_PAGES_MESSAGE
 from splitcast.sources.catch_up import CatchUp
 from splitcast.sources.documents import DocumentReader
@@ -87,7 +88,7 @@ class UrlPuller:
                 content = (
                     None if self._has_history else _read_early_reply(pages, fetcher.server_time)
                 )
-                poll.results, is_padded = self._parse_pages(pages, now - fetcher.age_s)
+                poll.results, is_padded = self._parse_pages(pages, fetcher.age_s)
         except SourceError as error:
             self._observe_failure(error, now - position)
             return poll
@@ -107,20 +108,20 @@ class UrlPuller:
         return self._hold_records(poll)
 
     def _parse_pages(
-        self, pages: list[IO[bytes]], write_time: float
+        self, pages: list[IO[bytes]], age_s: float
     ) -> tuple[list[ParsedReadings], bool]:
         """Also return whether the only page has padding, which stays that until it is replaced."""
         reader = self._reader
         if len(pages) != 1:
             return reader.parse_documents(pages, REPLY) if pages else [], False
         parse = partial(reader.parse_documents, pages, REPLY, None)
-        return reader.padding.parse_input(parse, write_time)
+        return reader.padding.parse_input(parse, time.time() - age_s, age_s > MAX_CLOCK_SKEW_S)
 
     def _observe_failure(self, error: SourceError, backlog_s: int) -> None:
         """The backlog may be the cause, so the next poll leaves it to the catch-up."""
-        self._error = error
+        is_repeated, self._error = self._error is not None, error
         is_too_large = error.code in ("source_too_large", "source_timeout")
-        self._skips_backlog = is_too_large or backlog_s > self._settings.overlap
+        self._skips_backlog = is_too_large or is_repeated or backlog_s > self._settings.overlap
         if error.retry_after_s:
             self._due_time = time.monotonic() + error.retry_after_s
         elif error.code not in ("source_refused", "source_too_large"):

@@ -13,6 +13,8 @@ MAX_PACKET_ID = 65_535
 MIN_SEQUENCE_LENGTH = 500  # of consecutive ids, since other brokers may choose them in any order
 MAX_REUSE_DISTANCE = 2048  # to an earlier id that a broker uses again; any other id is a later one
 MIN_SILENCE_S = 1.0  # that ends a burst
+# A broker with a short queue may withhold the rest of a short burst, if that fills its socket.
+MIN_SHORT_LENGTH, MIN_GAP_BYTES, MIN_TAIL_BYTES = 20, 64_000, 1_000_000
 
 
 class DropDetector:
@@ -71,24 +73,31 @@ class WithholdingDetector:
     """
 
     def __init__(self) -> None:
-        self._last_id = self._consecutive_count = self._burst_length = 0
+        self._last_id = self._consecutive_count = self._burst_length = self._burst_bytes = 0
+        self._min_length = MIN_SEQUENCE_LENGTH  # of consecutive ids before a gap that is no drop
         self._arrival_time = 0.0  # monotonic
         self.has_gap = False
 
-    def observe_packet_id(self, packet_id: int) -> None:
+    def observe_packet(self, packet_id: int, size: int) -> None:
         max_distance = min(MAX_REUSE_DISTANCE, self._consecutive_count)
         skipped_count = _count_skipped_ids(self._last_id, packet_id, max_distance)
         self._last_id = packet_id
-        self.has_gap |= bool(skipped_count) and self._consecutive_count >= MIN_SEQUENCE_LENGTH
+        self.has_gap |= bool(skipped_count) and self._consecutive_count >= self._min_length
         self._consecutive_count += skipped_count == 0
         now = time.monotonic()
-        self._burst_length = 1 + self._burst_length * (now < self._arrival_time + MIN_SILENCE_S)
-        self._arrival_time = now
+        is_continued, self._arrival_time = now < self._arrival_time + MIN_SILENCE_S, now
+        self._burst_length = 1 + self._burst_length * is_continued
+        self._burst_bytes = size + self._burst_bytes * is_continued
+        if self._burst_length >= MIN_SHORT_LENGTH and self._burst_bytes >= MIN_GAP_BYTES:
+            self._min_length = MIN_SHORT_LENGTH
 
     def may_have_withheld(self) -> bool:
         """No gap shows that the last messages of a burst are missing."""
         is_silent = time.monotonic() >= self._arrival_time + MIN_SILENCE_S
-        return self.has_gap or (is_silent and self._burst_length >= MIN_SEQUENCE_LENGTH)
+        min_length = (
+            MIN_SHORT_LENGTH if self._burst_bytes >= MIN_TAIL_BYTES else MIN_SEQUENCE_LENGTH
+        )
+        return self.has_gap or (is_silent and self._burst_length >= min_length)
 
 
 def _count_skipped_ids(last_id: int, packet_id: int, max_distance: int) -> int | None:

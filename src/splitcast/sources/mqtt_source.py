@@ -245,6 +245,8 @@ class MqttPuller:
         poll.has_backlog = not (group.results or self._failure)
         if group.wait:
             self._held.hold_document(poll, group.wait, last.payload)
+        else:
+            self._unreadable.observe_messages(poll, group.messages)
         for message in group.unreadable:
             self._unreadable.save_message(poll, message)
         # No held or retained message may replace a value that a later message has repeated.

@@ -27,7 +27,8 @@ CLOSE_TIMEOUT_S = 2.0
 VERSION_TIMEOUT_S = 10.0  # for the answer to a CONNECT of MQTT 5, which an old broker may ignore
 ACKNOWLEDGMENT_DELAY_S = 0.1  # in which a broker reads the acknowledgments of a batch
 NO_SESSION_EXPIRY = 0xFFFF_FFFF
-LOGIN_REFUSALS = ("Bad user name or password", "Not authorized")
+UNSUPPORTED_VERSION = "Unsupported protocol version"
+CLEAR_ANSWERS = ("Success", "Bad user name or password", "Not authorized", UNSUPPORTED_VERSION)
 MAX_QUEUED_BYTES = 128_000_000  # a broker limits only the messages of QoS 1 and 2
 MESSAGE_OVERHEAD_BYTES = 2000
 
@@ -58,15 +59,16 @@ class Subscription:
 
     def subscribe_topic(self) -> None:
         """Use MQTT 5, or MQTT 3.1.1 if the broker does not accept that."""
-        self._connect_client(SubscribeOptions.RETAIN_SEND_ON_SUBSCRIBE)
-        with self._condition:
-            timeout_s = min(self._settings.timeout, VERSION_TIMEOUT_S)
-            self._condition.wait_for(lambda: self._reason_codes or self._is_closed, timeout_s)
-            code = self._reason_codes[0] if self._reason_codes else None
-        if code is None or (code.is_failure and str(code) not in LOGIN_REFUSALS):
-            self.close()
-            self._protocol = MQTTProtocolVersion.MQTTv311
-            self._connect_client(SubscribeOptions.RETAIN_SEND_ON_SUBSCRIBE)
+        if (code := self._try_version_5()) is None or code == UNSUPPORTED_VERSION:
+            self._use_version_3()
+            # The broker may only have been busy, so it gets another attempt now that it answers.
+            is_accepted = self._reason_codes and not self._reason_codes[0].is_failure
+            if (
+                code is None
+                and is_accepted
+                and self._try_version_5() in (None, UNSUPPORTED_VERSION)
+            ):
+                self._use_version_3()
         self._wait_for_subscription()
 
     def request_withheld_messages(self) -> bool:
@@ -127,6 +129,27 @@ class Subscription:
             self._condition.notify_all()
         if client:
             _disconnect_client(client, self._thread)
+
+    def _try_version_5(self) -> str | None:
+        """Return the name of the broker's answer, unless that may stem from an old broker."""
+        self._replace_connection(MQTTProtocolVersion.MQTTv5)
+        with self._condition:
+            timeout_s = min(self._settings.timeout, VERSION_TIMEOUT_S)
+            self._condition.wait_for(lambda: self._reason_codes or self._is_closed, timeout_s)
+            name = str(self._reason_codes[0]) if self._reason_codes else None
+        return name if name in CLEAR_ANSWERS else None
+
+    def _use_version_3(self) -> None:
+        self._replace_connection(MQTTProtocolVersion.MQTTv311)
+        self._wait_for_subscription()
+
+    def _replace_connection(self, protocol: MQTTProtocolVersion) -> None:
+        self.close()
+        with self._condition:  # the broker sends the others again
+            self._messages = deque(x for x in self._messages if not (x.qos or x.retain))
+            sizes = (len(x.payload) + MESSAGE_OVERHEAD_BYTES for x in self._messages)
+            self._queued_bytes, self._protocol = sum(sizes), protocol
+        self._connect_client(SubscribeOptions.RETAIN_SEND_ON_SUBSCRIBE)
 
     def _needs_connection(self) -> bool:
         """Whether it has yet to acknowledge a message, or its end is yet to be reported."""
@@ -205,7 +228,7 @@ class Subscription:
             if sender is not self._client:
                 return
             if message.qos and self._identity and self._protocol == MQTTProtocolVersion.MQTTv5:
-                self._withholding.observe_packet_id(message.mid)
+                self._withholding.observe_packet(message.mid, len(message.payload))
             # After a gap, the next connection brings the messages of QoS 1 in their order.
             if not (message.qos and self._withholding.has_gap):
                 self._messages.append(message)

@@ -1,6 +1,8 @@
 """Keeps the MQTT messages that a source cannot read, until its options have changed."""
 
 import io
+import math
+import time
 from collections import deque
 from collections.abc import Iterator
 from contextlib import suppress
@@ -13,6 +15,8 @@ from splitcast.storage.readings.pulled import UNORDERED
 NAME_PREFIX = "unreadable/"
 MAX_MESSAGE_COUNT, MAX_MESSAGE_BYTES, MAX_TOTAL_BYTES = 10_000, 8_000_000, 32_000_000
 RETRY_MESSAGE_COUNT = 20  # between two batches of live messages
+# Without an accepted row for this long, messages that seem to be of others may be misread too.
+MAX_SILENCE_S = 600.0
 
 
 class UnreadableMessages:
@@ -24,9 +28,29 @@ class UnreadableMessages:
         self._sizes = {name: len(documents[name]) for name in names}  # oldest first
         self._byte_count = sum(self._sizes.values())
         self._due = deque((x, documents[x]) for x in names if not x.endswith(self._digest))
+        self._acceptance_time = -math.inf  # monotonic
+        self._unmatched, self._unmatched_bytes = deque[Message](), 0  # since then
 
     def has_due_message(self) -> bool:
         return bool(self._due)
+
+    def observe_messages(self, poll: Poll, messages: list[Message]) -> None:
+        """`poll` has their results. Most without an accepted row are of dead or other detectors."""
+        if any(result.accepted_count for result in poll.results):
+            self._acceptance_time, self._unmatched_bytes = time.monotonic(), 0
+            self._unmatched.clear()
+            return
+        self._unmatched += (message for message in messages if message.payload)
+        self._unmatched_bytes += sum(len(message.payload) for message in messages)
+        is_silent = time.monotonic() > self._acceptance_time + MAX_SILENCE_S
+        while self._unmatched and (
+            is_silent
+            or len(self._unmatched) > MAX_MESSAGE_COUNT
+            or self._unmatched_bytes > MAX_TOTAL_BYTES
+        ):
+            self._unmatched_bytes -= len((message := self._unmatched.popleft()).payload)
+            if is_silent:
+                self.save_message(poll, message)
 
     def save_message(self, poll: Poll, message: Message) -> None:
         source_time = max(message.source_time, 0)
@@ -55,4 +79,5 @@ class UnreadableMessages:
 
     def _delete_message(self, poll: Poll, name: str) -> None:
         self._byte_count -= self._sizes.pop(name, 0)
+        poll.documents.pop(name, None)
         poll.deleted_names.append(name)

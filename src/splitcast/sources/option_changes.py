@@ -11,7 +11,8 @@ from splitcast.sources.polls import Poll
 from splitcast.storage.readings.source_state import SavedSource
 
 NAME_PREFIX = "options/"
-MAX_STEP_NS = 365 * 86_400 * 10**9  # bounds the offset, since a file may be dated 1970
+# Files may return from an archive later, and one may be dated 1970.
+MIN_STEP_NS, MAX_STEP_NS = (day_count * 86_400 * 10**9 for day_count in (40, 365))
 
 
 class _Generation(Struct, frozen=True, array_like=True):
@@ -35,8 +36,12 @@ class OptionChanges:
     def observe_files(self, oldest_time: int) -> None:
         """Call it before the first file is read, with the lowest source time of any file."""
         if self._current.digest != self._digest:
-            step = min(max(self.stored_time - oldest_time, 0), MAX_STEP_NS) + 1
+            step = min(max(self.stored_time - oldest_time, MIN_STEP_NS), MAX_STEP_NS) + 1
             self._current = _Generation(self._digest, self._current.offset + step, self.stored_time)
+
+    def has_read_time(self, source_time: int) -> bool:
+        """Return whether a file of `source_time` may have been read with earlier options."""
+        return source_time < self._current.stored_time
 
     def adjust_poll(self, poll: Poll) -> None:
         """`poll` has the source time of its file."""

@@ -48,6 +48,7 @@ class SourceError(SplitcastError):
         super().__init__(message)
         self.code, self.detail = code, detail
         self.retry_after_s = 0.0  # as the source requests
+        self.is_unrelated_to_request = False  # the status says that any other would fail too
 
 
 @dataclass
@@ -73,8 +74,12 @@ class Poll:
         timestamps += [x.block.timestamps.item(-1) for item in self.results for x in item.parts]
         return max(timestamps, default=0)
 
-    def count_rows(self) -> int:
-        return sum(x.accepted_count + sum(x.rejection_counts.values()) for x in self.results)
+    def count_records(self) -> int:
+        """It includes those that are rejected, or that a mapping's `where` omits."""
+        return sum(
+            item.facts.record_count or item.accepted_count + sum(item.rejection_counts.values())
+            for item in self.results
+        )
 
     def find_oldest_timestamp(self) -> int:
         """Return 0 without readings."""

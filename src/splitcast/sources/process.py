@@ -63,10 +63,13 @@ def store_polls(
     """While writes fail, only a URL without history is polled, since it keeps no reading."""
     assert task.source.pull
     session, settings = secrets.token_hex(8), task.source.pull
-    while not call_worker(create_session_message(task, session)):
-        time.sleep(RETRY_DELAY_S)
     is_transient = settings.url and "since" not in settings.list_placeholders()
     unstored, unstored_bytes = deque[StoreSubmission](), 0
+    while not call_worker(session_message := create_session_message(task, session)):
+        if is_transient:  # it still precedes the writes of all polls
+            unstored.append(session_message)
+            break
+        time.sleep(RETRY_DELAY_S)
     for poll in iterate_polls(task, call_worker(ReadSavedSource())):
         if request := create_poll_message(task, session, poll):
             unstored.append(request)

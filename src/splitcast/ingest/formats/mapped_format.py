@@ -118,7 +118,7 @@ class _MappedReader:
     def add_document(self, stream: IO[bytes]) -> None:
         context = self.sample_set.context
         for record in self._records.iterate_records(stream):
-            self._record_count += 1
+            self.sample_set.facts.record_count = self._record_count = self._record_count + 1
             if record is None:
                 self._rows.append(_Row(self._record_count, error=LINE_ERRORS[self._mapping.format]))
             elif self._is_selected(record):

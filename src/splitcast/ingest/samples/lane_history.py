@@ -21,7 +21,7 @@ class LaneHistory:
 
     def __init__(self, detector_count: int) -> None:
         self.entries = np.zeros(detector_count, HISTORY_TYPE)
-        # If set, an input that has a detector's known readings again states its lanes anew.
+        # If set, an input may state the first or last reading of a span again with fewer lanes.
         self.accepts_corrections = False
 
     def encode_entries(self, digest: str, detector_ids: Sequence[str]) -> bytes:
@@ -41,6 +41,14 @@ class LaneHistory:
         rows = np.array([indexes.get(detector_id, -1) for detector_id in detector_ids], np.intp)
         self.entries[rows >= 0] = saved[rows[rows >= 0]]
 
+    def forget_corrected_spans(
+        self, detectors: NDArray[np.int32], times: NDArray[np.int64], lane_counts: NDArray[np.intp]
+    ) -> None:
+        if self.accepts_corrections:
+            entries = self.entries[detectors]
+            is_end = (times == entries["first_time"]) | (times == entries["last_time"])
+            self.entries[detectors[is_end & (lane_counts < entries["lane_count"])]] = 0
+
     def get_min_counts(
         self, detectors: NDArray[np.int32], times: NDArray[np.int64]
     ) -> NDArray[np.int32]:
@@ -49,8 +57,6 @@ class LaneHistory:
         is_known = entries["first_time"] <= times
         is_known &= times <= entries["last_time"] + MAX_ABSENCE_S
         is_known &= (times <= entries["gap_start"]) | (entries["gap_end"] <= times)
-        if self.accepts_corrections:
-            is_known &= ~np.isin(detectors, detectors[times <= entries["last_time"]])
         return np.asarray(entries["lane_count"] * is_known, np.int32)
 
     def record_readings(

@@ -140,8 +140,12 @@ class Lanes:
         is_complete &= ~np.isnan([sums[name] for name in QUANTITIES]).all(axis=0)
         is_omitted = np.zeros_like(is_complete)
         if history and not self._is_absent_zero:
-            min_counts = history.get_min_counts(sums["detector"], sums["timestamp"])
             has_target = is_complete & ~np.isnan(sums[target])
+            stated = sums[has_target]
+            history.forget_corrected_spans(
+                stated["detector"], stated["timestamp"], counts[has_target]
+            )
+            min_counts = history.get_min_counts(sums["detector"], sums["timestamp"])
             is_omitted = has_target & (counts < min_counts)
             is_complete &= ~is_omitted
             complete = sums[is_recorded := has_target & ~is_omitted]

@@ -59,6 +59,7 @@ class InputFacts:
     period_s: int | None = None
     has_combined_lanes: bool = False  # the format has summed the lanes and removed error codes
     is_mapped: bool = False  # a mapping states what the input means
+    record_count: int = 0  # that the mapping has selected, before its `where`
     has_hidden_formats: bool = False  # a worksheet's cell that shows 12% is the number 0.12
     occupancy_columns: list[int] = field(default_factory=list)  # of a table
     literal_values: set[float] = field(default_factory=set)  # spelled so as to be no error code

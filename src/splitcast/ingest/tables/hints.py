@@ -70,6 +70,7 @@ KEY_PATTERNS: dict[Hint, re.Pattern[str]] = {
 }
 END_TIME_PATTERN = re.compile(
     r"(?i)\b(?:(?:interval|period|hour|time)s?[- ]ending"
+    r"(?!\W+(?:on )?(?:\d+[-/.]\d|\d\d?\w{0,2} \w+,? \d{4}|[a-z]+,? \d))"  # and no date
     r"|end[- ]of[- ](?:the |each )?(?:interval|period)|intervall?ende|ende des intervalls"
     r"|fin de (?:l.intervalle|(?:la )?période)|einde? (?:van het )?interval)"
 )

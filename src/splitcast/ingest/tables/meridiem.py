@@ -5,13 +5,14 @@ import re
 from splitcast.ingest.samples.source import format_option
 from splitcast.ingest.tables.columns import Header
 
-CELL_PATTERN = re.compile(r"(?i)([ap])\.? ?m\.?")
-NAME_PATTERN = re.compile(r"(?i)|a\.?m[\W_]*(or[\W_])?p\.?m\.?|meridi[ae][mn]")
+CELL_PATTERN = re.compile(r"(?i)([ap])\.?\s?m\.?")
+LETTER_PATTERN = re.compile(r"(?i)([ap])")  # counts only under a label such as AM/PM
+NAME_PATTERN = re.compile(r"(?i)|a\.?\s?m[\W_]*(or[\W_])?p\.?\s?m\.?|meridi[ae][mn]")
 HOUR_PATTERN = re.compile(r"(?<![\d:])(\d\d?):\d\d|^(\d\d?)(?:[.h]?\d\d)?$")
 PLAIN_CLOCK_PATTERN = re.compile(r"([^:]* )?\d\d?:\d\d(:\d\d)?")
 COMPLETE_CLOCK_PATTERN = re.compile(r"(?i).*([ap]m|\dz|\+\d\d:?\d\d)")
 MISMATCH_MESSAGE = (
-    "AM or PM in another column contradicts this time; write it in the time's own cell, or set "
+    "AM or PM in another column is unclear for this time; write it in the time's own cell, or set "
     f"{format_option('ignore_columns')} if the time has 24 hours"
 )
 
@@ -22,9 +23,12 @@ def find_meridiem_columns(header: Header, time_indexes: list[int]) -> list[int]:
     return [
         index
         for index in sorted(indexes)
-        if 2 * sum(bool(CELL_PATTERN.fullmatch(row[index])) for row in rows) > len(rows)
-        and not any(row[index] in header.known_ids for row in rows)
-        and index not in header.match_role("detector")
+        if has_meridiem_label(header.cells[index])
+        or (
+            2 * sum(bool(CELL_PATTERN.fullmatch(row[index])) for row in rows) > len(rows)
+            and not any(row[index] in header.known_ids for row in rows)
+            and index not in header.match_role("detector")
+        )
     ]
 
 
@@ -33,15 +37,25 @@ def is_meridiem_name(label: str) -> bool:
     return bool(NAME_PATTERN.fullmatch(label))
 
 
-def changes_hour(clock: str, cell: str) -> bool:
-    """Return whether `clock` is another time with the AM or PM in `cell` than without."""
-    meridiem, match = CELL_PATTERN.fullmatch(cell), HOUR_PATTERN.search(clock[:100])
-    if not (meridiem and match) or COMPLETE_CLOCK_PATTERN.fullmatch(clock[:100]):
+def has_meridiem_label(label: str) -> bool:
+    return bool(label) and is_meridiem_name(label)
+
+
+def changes_hour(clock: str, cell: str, is_labeled: bool) -> bool:
+    """Return whether `cell` may make `clock` another time. If it `is_labeled`, it must say."""
+    meridiem = CELL_PATTERN.fullmatch(cell) or (is_labeled and LETTER_PATTERN.fullmatch(cell))
+    if not (match := HOUR_PATTERN.search(clock[:100])) or COMPLETE_CLOCK_PATTERN.fullmatch(
+        clock[:100]
+    ):
         return False
     hour = int(match[1] or match[2])
+    if not meridiem:
+        return is_labeled and 0 < hour <= 12
     return 0 < hour < 12 if meridiem[1] in "pP" else hour == 12
 
 
 def append_meridiem(clock: str, cell: str) -> str:
-    is_changed = changes_hour(clock, cell) and PLAIN_CLOCK_PATTERN.fullmatch(clock[:100])
-    return f"{clock} {cell[0].upper()}M" if is_changed else clock
+    is_readable = CELL_PATTERN.fullmatch(cell) or LETTER_PATTERN.fullmatch(cell)
+    is_changed = is_readable and changes_hour(clock, cell, True)
+    is_plain = PLAIN_CLOCK_PATTERN.fullmatch(clock[:100])
+    return f"{clock} {cell[0].upper()}M" if is_changed and is_plain else clock

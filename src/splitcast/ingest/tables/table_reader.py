@@ -311,13 +311,13 @@ class _TableReader:
     def _get_clock_cells(self, batch: CellBatch) -> Column:
         time = self._layout.time
         clocks = join_columns(batch, time.times, "{}:{:0>2}".format)
-        if time.applies_meridiem:
-            clocks = combine_columns(clocks, batch.columns[time.meridiems[0]], append_meridiem)
-        for index in time.meridiems:
-            changes = combine_columns(
-                clocks, batch.columns[index], lambda x, y: str(int(changes_hour(x, y)))
-            )
-            is_changed = changes.map_texts("1".__eq__, np.bool_)
+        for index, is_labeled in time.meridiems.items():
+            cells = batch.columns[index]
+            if time.applies_meridiem:
+                clocks = combine_columns(clocks, cells, append_meridiem)
+            pairs = combine_columns(clocks, cells, "{}\0{}".format)
+            texts = (text.partition("\0")[::2] for text in pairs.texts)
+            is_changed = np.array([changes_hour(*item, is_labeled) for item in texts])[pairs.codes]
             self._reject_rows(is_changed, MISMATCH_MESSAGE, "invalid_timestamp")
         return clocks
 

@@ -17,7 +17,11 @@ from splitcast.ingest.samples.time_zones import (
 )
 from splitcast.ingest.samples.timestamps import DATE_PATTERN, UNIT_SECONDS, parse_period
 from splitcast.ingest.tables.columns import END_NAME_PATTERN, START_WORD, Header
-from splitcast.ingest.tables.meridiem import find_meridiem_columns, is_meridiem_name
+from splitcast.ingest.tables.meridiem import (
+    find_meridiem_columns,
+    has_meridiem_label,
+    is_meridiem_name,
+)
 from splitcast.region.table import MISSING_TEXTS, normalize_column_name
 
 NUMERIC_DATE = r"\d{1,4}[-/._]\d\d?[-/._]\d{1,4}"
@@ -50,7 +54,8 @@ class TimeColumns:
     is_period_unit_assumed: bool = False  # chosen so that the period equals the interval
     zone: int | None = None
     is_start_time: bool = False  # as the label states
-    meridiems: list[int] = field(default_factory=list)  # with AM or PM
+    # The columns with AM or PM, and whether their label says so
+    meridiems: dict[int, bool] = field(default_factory=dict)
     applies_meridiem: bool = False  # otherwise a row whose time it would change is rejected
 
     def list_columns(self) -> list[int]:
@@ -129,9 +134,10 @@ def find_time_columns(header: Header) -> TimeColumns:
         columns.end = None
     if columns.end is None and not columns.is_end_time:
         columns.end = _find_end_column(header, columns)
-    columns.meridiems = find_meridiem_columns(header, columns.list_columns())
-    if len(columns.meridiems) == 1 and columns.end is None:
-        columns.applies_meridiem = is_meridiem_name(header.cells[columns.meridiems[0]])
+    meridiems = find_meridiem_columns(header, columns.list_columns())
+    columns.meridiems = {index: has_meridiem_label(header.cells[index]) for index in meridiems}
+    if len(meridiems) == 1 and columns.end is None:
+        columns.applies_meridiem = is_meridiem_name(header.cells[meridiems[0]])
     header.exclude_columns(columns.list_columns())
     _find_period_column(columns, header)
     return columns

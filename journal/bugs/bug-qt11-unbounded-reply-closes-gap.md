@@ -1,0 +1,13 @@
+# QT11: One refused window lets a reply that is cut off close the whole gap
+
+State: fixed
+
+Found by the independent tester `gaps`, a model, in the fix of QP2. 4,400 of 5,490 readings were lost.
+
+**Cause.** After a refusal, all requests had the present as `{{now}}`, and their replies were not checked.
+
+**Fix.** Such a reply closes its gap only if it looks whole, or if the feed has refused two windows and accepted none. The statuses 401 and 429 are no refusal of the window.
+
+**Cost.** A feed that refuses a past `{{now}}` sends its first gap twice.
+
+**Test.** tests/sources/test_catch_up.py: `test_refused_window_does_not_let_a_limited_reply_close_the_gap`.

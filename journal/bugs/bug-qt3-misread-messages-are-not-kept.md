@@ -1,0 +1,13 @@
+# QT3: Messages are lost if the mapping has a wrong value field, detector or `records`
+
+State: fixed
+
+Found by the independent tester `gaps`, a model, in the fix of KD12. 30 of 30 were lost.
+
+**Cause.** They equal those of dead detectors, of other operators, and of a filter, which were not kept.
+
+**Fix.** All messages without a reading are saved while no other has had one since the start, or for 10 minutes. Those of these 10 minutes wait in memory.
+
+**Cost.** Up to 32 MB of memory, which a restart within those minutes loses. A shared topic saves the messages of others until the first of this site.
+
+**Test.** tests/sources/test_unstored_inputs.py: `test_messages_without_a_value_are_kept_once_no_other_has_one` and the test before it.
