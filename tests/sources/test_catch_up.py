@@ -188,11 +188,15 @@ def test_gap_is_filled_if_a_regular_poll_almost_reaches_the_limit(site, wall_clo
     )
 
 
-@pytest.mark.parametrize("status", [403, 429])
+@pytest.mark.parametrize(("status", "last_number"), [(403, 2), (403, 4), (429, 2)])
 @pytest.mark.parametrize("order", [lambda x: -x[0], lambda x: x[::-1]], ids=range(2))
-def test_refused_window_does_not_let_a_limited_reply_close_the_gap(site, wall_clock, status, order):
+def test_refused_window_does_not_let_a_limited_reply_close_the_gap(
+    site, wall_clock, status, last_number, order
+):
     def select_rows(rows):
-        return status if next(request_numbers) == 2 else sorted(rows, key=order)[:500]
+        return (
+            status if 2 <= next(request_numbers) <= last_number else sorted(rows, key=order)[:500]
+        )
 
     request_numbers = count()
     assert fill_limited_gap(site, wall_clock, select_rows, hour_count=12)[1] == 0

@@ -50,16 +50,16 @@ def test_unreadable_messages_are_stored_once_the_mapping_is_corrected(
 def test_messages_without_a_value_are_kept_once_no_other_has_one(
     site, tmp_path, monkeypatch, is_silent
 ):
+    monkeypatch.setattr(mqtt_unreadable, "MAX_MISSING_S", 600)
     with run_broker(tmp_path) as broker:
         site.start_source(create_mapping(), mqtt=broker.url)
         site.run_poll()
         for minute, key in enumerate(["n", "count", "count"]):  # the feed renames its field
-            if is_silent and minute == 2:
-                monkeypatch.setattr(mqtt_unreadable, "MAX_SILENCE_S", 0)
             broker.publish_messages(
                 json.dumps({"rows": [{"id": "a", "t": START + 60 * minute, key: 5}]})
             )
             site.run_polls(lambda poll: poll.is_acknowledged)
+        monkeypatch.setattr(mqtt_unreadable, "MAX_MISSING_S", 0 if is_silent else 600)
         site.run_poll()
         flow = {"value": "count", "unit": "veh/interval"}
         site.start_source(create_mapping(flow=flow), mqtt=broker.url)

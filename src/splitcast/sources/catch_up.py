@@ -31,7 +31,8 @@ PIECE_DURATION_S = 1.0  # of the requests whose pages are stored together
 MAX_PIECE_BYTES = 16_000_000  # unless one page is larger
 MAX_REPLY_PAGE_COUNT = 1_000_000
 MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 2.0, 600.0
-MAX_REFUSAL_COUNT = 2  # of windows, after which a feed that has accepted none is given no more
+# Of windows that a feed refuses although it then accepts the present as {{now}}
+MAX_REFUSAL_COUNT = 2
 # A body without a list of records may be an error, so it ends a window only after this time.
 EMPTY_BODY_DURATION_S, EMPTY_BODY_RETRY_DELAY_S = 600.0, 60.0
 
@@ -157,8 +158,8 @@ class CatchUp:
                 last = [(start, end)]
             else:
                 is_quick = piece_count == 1 and time.monotonic() - start_time < PIECE_DURATION_S
-                ends = self._list_missing_ends(start, end, rows, is_bounded)
                 last = self._observe_reply(request, rows, fetcher.request_count > 1, is_quick)
+                ends = [] if last else self._list_missing_ends(start, end, rows, is_bounded)
             self._error, self._retry_delay_s = None, MIN_RETRY_DELAY_S
         except SourceError as error:
             self._observe_failure(error, request)
@@ -196,10 +197,14 @@ class CatchUp:
         is_tie, is_half = rows.record_count <= limit.max_count, limit.is_half((start, end))
         is_doubtful = limit.observe_count(rows.record_count) and not has_pages
         if not is_bounded:
-            if self._refusal_count >= MAX_REFUSAL_COUNT or not self._has_upper_bound:
-                return []
-            self._was_window_refused = False
-            return [(start, end)] * (is_doubtful or rows.oldest > start + self._interval_s)
+            lacks_start = rows.oldest > start + self._interval_s
+            self._refusal_count += 1
+            if self._has_upper_bound and self._refusal_count < MAX_REFUSAL_COUNT:
+                self._was_window_refused = False
+                return [(start, end)] * (is_doubtful or lacks_start)
+            if lacks_start and rows.newest:
+                self._report_loss(start, rows.oldest)
+            return []
         self._refusal_count = -math.inf  # the feed accepts a {{now}} in the past
         # A shorter range would not help if the feed does not keep to this one.
         excess_s = max(since - rows.oldest, rows.newest - end, 2 * self._interval_s)
@@ -231,7 +236,6 @@ class CatchUp:
         self._error, self._is_verifying = error, False
         is_refused = error.code == "source_refused" and not error.is_unrelated_to_request
         self._was_window_refused = request.is_bounded and is_refused and not error.retry_after_s
-        self._refusal_count += self._was_window_refused
         if request.is_bounded:
             self._length.observe_failure(error, request.end - request.start)
         self._retry_time = time.monotonic() + max(self._retry_delay_s, error.retry_after_s)

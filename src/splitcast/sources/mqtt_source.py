@@ -115,7 +115,9 @@ class MqttPuller:
         messages = [self._convert_packet(packet, batch_digests) for packet in packets]
         is_burst = len(messages) >= MIN_BURST_MESSAGE_COUNT and not self._is_dry_run
         if not messages:
-            yield Poll(has_backlog=True)  # a dry run waits for the first message
+            poll = Poll(has_backlog=True)  # a dry run waits for the first message
+            self._unreadable.observe_messages(poll, [])
+            yield poll
         elif (is_burst or self._queue) and self._queue.has_room(messages):
             if not self._queue:
                 self._queue_due_time = time.monotonic() + MAX_QUEUE_DELAY_S

@@ -17,6 +17,7 @@ MAX_MESSAGE_COUNT, MAX_MESSAGE_BYTES, MAX_TOTAL_BYTES = 10_000, 8_000_000, 32_00
 RETRY_MESSAGE_COUNT = 20  # between two batches of live messages
 # Without an accepted row for this long, messages that seem to be of others may be misread too.
 MAX_SILENCE_S = 600.0
+MAX_MISSING_S = 2.0  # the same for those that name a detector of this site, and have no value
 
 
 class UnreadableMessages:
@@ -30,6 +31,7 @@ class UnreadableMessages:
         self._due = deque((x, documents[x]) for x in names if not x.endswith(self._digest))
         self._acceptance_time = -math.inf  # monotonic
         self._unmatched, self._unmatched_bytes = deque[Message](), 0  # since then
+        self._has_missing = False  # in any of those
 
     def has_due_message(self) -> bool:
         return bool(self._due)
@@ -39,10 +41,13 @@ class UnreadableMessages:
         if any(result.accepted_count for result in poll.results):
             self._acceptance_time, self._unmatched_bytes = time.monotonic(), 0
             self._unmatched.clear()
+            self._has_missing = False
             return
         self._unmatched += (message for message in messages if message.payload)
         self._unmatched_bytes += sum(len(message.payload) for message in messages)
-        is_silent = time.monotonic() > self._acceptance_time + MAX_SILENCE_S
+        self._has_missing |= any("missing" in result.rejection_counts for result in poll.results)
+        max_silence_s = MAX_MISSING_S if self._has_missing else MAX_SILENCE_S
+        is_silent = time.monotonic() > self._acceptance_time + max_silence_s
         while self._unmatched and (
             is_silent
             or len(self._unmatched) > MAX_MESSAGE_COUNT
@@ -51,6 +56,7 @@ class UnreadableMessages:
             self._unmatched_bytes -= len((message := self._unmatched.popleft()).payload)
             if is_silent:
                 self.save_message(poll, message)
+        self._has_missing &= bool(self._unmatched)
 
     def save_message(self, poll: Poll, message: Message) -> None:
         source_time = max(message.source_time, 0)
