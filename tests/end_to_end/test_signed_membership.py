@@ -91,7 +91,9 @@ def test_recovered_replica_awaits_a_poll_like_a_restored_site(tmp_path):
         assert get_peer_ids(directory) == set()
         assert read_subscription(Path(directory)).detector_state == "unconfirmed"
         site.start_replicas(survivor)
+        wait_until(lambda: "manifest_not_refreshed" in list_problem_codes(survivor))
         wait_until_mode(survivor, "local_only")
+        assert get_json(survivor, "/v1/status")["neighbors"]["b"]["connection"] == "not_approved"
         with serve_directory("public", port):
             wait_until_mode(survivor, "joint")
             wait_until(lambda: read_subscription(Path(directory)).detector_state == "listed")

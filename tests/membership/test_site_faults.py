@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from splitcast.admin import membership_refresh
 from splitcast.admin.membership_refresh import refresh_membership
 from splitcast.errors import InputError
+from splitcast.ipc.reconfiguration import apply_access, apply_access_settings
 from splitcast.region.downloads import get_site_file_name
 from splitcast.region.manifest_file import read_manifest
 from splitcast.region.membership import read_card
@@ -126,6 +127,18 @@ def test_site_in_a_read_only_directory_applies_a_removal(chain):
 
 def load_changes(running):
     return ConfigurationLoader(None).load_changes(running).configuration
+
+
+def test_restriction_outlasts_a_change_of_access_and_ends_beside_an_invalid_file():
+    unrestricted = load_configuration("b")
+    update_subscription(Path("b"), is_restricted=True, listed_fingerprints=(get_fingerprint("a"),))
+    restricted = load_changes(unrestricted)
+    assert apply_access_settings(restricted, restricted.settings).peers.keys() == {"a"}
+    assert apply_access(unrestricted, restricted).peers.keys() == {"a"}
+    assert apply_access(restricted, unrestricted).peers.keys() == {"a", "c"}
+    update_subscription(Path("b"), is_restricted=False)
+    Path("b/region.toml").write_text("invalid")
+    assert load_changes(restricted).peers.keys() == {"a", "c"}
 
 
 @pytest.mark.parametrize("error", ['fallback = "stirct"', 'fallback = "partial'])

@@ -20,8 +20,8 @@ from splitcast.settings.site_configuration import (
     SETTINGS_FILE,
     SiteConfiguration,
     SiteSettings,
-    select_peers,
 )
+from splitcast.settings.subscription import read_restriction, read_subscription, restrict_peers
 
 CONFIGURATION_REJECTED = Problem(
     "configuration_rejected",
@@ -73,8 +73,14 @@ def apply_access_settings(running: SiteConfiguration, edited: SiteSettings) -> S
     names = [name for name in edited.__struct_fields__ if name.endswith("_tokens")]
     names += ["blocked_neighbors", "approved_fingerprints"]
     settings = replace(running.settings, **{name: getattr(edited, name) for name in names})
-    peers = select_peers(running.manifest, settings)
-    return dataclasses.replace(running, settings=settings, peers=peers)
+    return restrict_peers(dataclasses.replace(running, settings=settings))
+
+
+def apply_access(running: SiteConfiguration, edited: SiteConfiguration) -> SiteConfiguration:
+    """Like `apply_access_settings`, with the removals in the documents of `edited` too."""
+    documents = {key: edited.documents.get(key) for key in (read_subscription, read_restriction)}
+    running = dataclasses.replace(running, documents={**running.documents, **documents})
+    return apply_access_settings(running, edited.settings)
 
 
 @contextmanager

@@ -18,6 +18,7 @@ from splitcast.settings.site_configuration import (
     STATE_DIRECTORY,
     SUBSCRIPTION_FILE,
     SiteConfiguration,
+    select_peers,
 )
 from splitcast.system.files import PRIVATE_MODE, read_toml, write_toml
 
@@ -131,12 +132,16 @@ def update_subscription(directory: Path, **changes: object) -> None:
 
 
 def restrict_peers(configuration: SiteConfiguration) -> SiteConfiguration:
-    """Apply the removals of a revision, which site.toml may lack if it is invalid or read-only."""
+    """Select the peers anew, without those that an incompletely applied revision has removed.
+
+    site.toml still approves those if it is invalid or read-only, or after a restore.
+    """
+    approved = select_peers(configuration.manifest, configuration.settings)
     subscription = configuration.documents.get(read_restriction) or get_subscription(configuration)
     if not (subscription and subscription.is_restricted):
-        return configuration
+        return dataclasses.replace(configuration, peers=approved)
     peers, listed = {}, subscription.listed_fingerprints
-    for site_id, entry in configuration.peers.items():
+    for site_id, entry in approved.items():
         if kept := tuple(pem for pem in entry.certificates if compute_fingerprint(pem) in listed):
             peers[site_id] = replace(entry, certificates=kept)
     return dataclasses.replace(configuration, peers=peers)

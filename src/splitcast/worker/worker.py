@@ -11,6 +11,7 @@ from splitcast.ipc.channel import Channel
 from splitcast.ipc.interfaces import ServerInterface, WorkerInterface
 from splitcast.ipc.reconfiguration import (
     CONFIGURATION_REJECTED,
+    apply_access,
     apply_access_settings,
     report_failure,
 )
@@ -168,16 +169,12 @@ class Worker(WorkerInterface):
                 future = self._runtime.prepare_history(configuration)
                 if future and not future.done():  # steps continue with the previous history
                     future.add_done_callback(lambda _: self.request_reconfiguration())
-                    configuration = apply_access_settings(
-                        self._backend.configuration, configuration.settings
-                    )
+                    configuration = apply_access(self._backend.configuration, configuration)
                 else:
                     self._runtime.reconfigure(configuration)
                     request_maintenance()  # the problems may be those of the previous history
             except (SplitcastError, OSError):
-                configuration = apply_access_settings(
-                    self._backend.configuration, configuration.settings
-                )
+                configuration = apply_access(self._backend.configuration, configuration)
                 self._runtime.reconfigure_peers(configuration)
                 raise
             finally:
