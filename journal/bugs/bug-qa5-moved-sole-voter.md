@@ -11,3 +11,6 @@ Found by the independent tester `ledger`, a model. `ledger/moved_sole_voter_neve
 **Cost.** A copy on another machine, or after a reboot, still needs `replica recover`, whose consent is the only evidence that it is the newest.
 
 **Test.** tests/storage/replica_log/test_replica_log.py: `test_copy_that_the_witness_confirms_is_admitted`.
+
+The tester `links` found another trigger: the only voter is replaced by an older copy on the same machine (QS5, `links/only_voter_rolled_back.py`).
+The witness then proves that copy old, and a serving-only replica may have more, so the choice of the survivor stays with the operator.

@@ -9,6 +9,8 @@ A post with one row on each of 20 days at a small site took one commit per row (
 
 **Fix.** The split follows the sizes of the stored chunks. Such a post ends before its timeout, and a dry run gets that timeout too.
 
+The first deadline counted from the start in the worker, so a post that had waited still outlasted its timeout (QS6, `links/waiting_post_stops_feed.py`). It now counts from the same time as the timeout.
+
 **Cost.** A post to more than four chunks looks up the size of each, twice.
 
 **Test.** tests/worker/endpoints/test_readings_endpoint.py: `test_narrow_post_rewrites_few_large_chunks_at_once_and_the_newest_first`, `test_narrow_post_ends_before_its_timeout_blocks_the_feed`, `test_dry_run_gets_the_bulk_timeout_too`.

@@ -36,7 +36,9 @@ def post_body(store, body, detector_ids="ab", writer=None, **query):
     configuration = create_configuration(None, detector_ids)
     call = SimpleNamespace(
         backend=SimpleNamespace(post_configuration=configuration, reading_service=service),
-        request=SimpleNamespace(headers={}, grant=None, arrival_time=time.monotonic()),
+        request=SimpleNamespace(
+            headers={}, grant=None, queue_time=None, arrival_time=time.monotonic()
+        ),
         open_body=lambda: BytesIO(body.encode()),
         get_parameters=lambda: OPTIONS | query,
     )

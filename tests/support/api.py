@@ -260,7 +260,7 @@ class FakeBackend(SubmissionObserver):
     def report_required_options(self, options):
         self.required_options += options
 
-    def store_post(self, contents, request_id, arrival_time):
+    def store_post(self, contents, request_id, arrival_time, deadline=None):
         self.store_call_count += 1
         self.disk_ready.wait()
         if self.storage_error is not None:

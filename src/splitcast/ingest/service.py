@@ -6,6 +6,7 @@ They differ only in the functions that apply and preview an operation, and in th
 
 import secrets
 from collections.abc import Iterable, Mapping
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -31,6 +32,8 @@ from splitcast.storage.readings.posts import (
 from splitcast.storage.readings.pulled import Pull, select_changed_values
 from splitcast.storage.readings.source_state import SavedSource, read_saved_source
 from splitcast.storage.readings.store import ReadingStore
+
+BULK_TIMEOUT_S = 55  # below the server's, after which no other post starts until this one ends
 
 
 class Submission(NamedTuple):
@@ -93,15 +96,22 @@ class ReadingService:
         return bool(self._select_split_times(submission))
 
     def store_post(
-        self, submission: Submission, key: RequestKey | None, arrival_time: float
+        self,
+        submission: Submission,
+        key: RequestKey | None,
+        arrival_time: float,
+        queue_time: float | None = None,
     ) -> OperationResult:
+        """The server's timeout began at the monotonic `queue_time`."""
         self.observer.observe_submission(submission)
+        contents, store_post = submission.contents, self._post_writer.store_post
         if times := self._select_split_times(submission):
+            deadline = (queue_time or arrival_time) + BULK_TIMEOUT_S
+            store_post = partial(store_post, deadline=deadline)
             key = (key or RequestKey(secrets.token_hex(16)))._replace(split_times=times)
-        contents = submission.contents
-        result = self._post_writer.store_post(contents, key, arrival_time)
+        result = store_post(contents, key, arrival_time)
         if result.is_conflict and key and (key := self._match_first_attempt(contents, key)):
-            result = self._post_writer.store_post(contents, key, arrival_time)
+            result = store_post(contents, key, arrival_time)
         if not result.is_conflict:
             self.observer.observe_result(submission, result)
         return result

@@ -21,6 +21,7 @@ from splitcast.storage.readings import posts
 from splitcast.storage.readings.changes import ChangePlanner, run_operations
 from splitcast.storage.readings.operations import encode_operation
 from splitcast.storage.readings.store import ReadingStore
+from splitcast.system.clocks import read_monotonic
 from splitcast.worker.endpoints import readings as readings_endpoint
 from tests.support.readings import (
     START,
@@ -36,6 +37,7 @@ class Feed:
 
     def __init__(self, store):
         self.store, self.now = store, START + 3600
+        self.queue_time = read_monotonic()
         self.permissions, self.is_bulk = {"write", "operator"}, True
         self.backend = SimpleNamespace(
             post_configuration=create_configuration(create_parameters(interval_s=300)),
@@ -54,6 +56,7 @@ class Feed:
                 query=urlencode(query).encode(),
                 arrival_time=arrival_time or time.monotonic(),
                 is_bulk=self.is_bulk,
+                queue_time=self.queue_time,
             ),
             open_body=lambda: BytesIO(body.encode()),
             get_parameters=lambda: query,
@@ -359,15 +362,16 @@ def test_narrow_post_rewrites_few_large_chunks_at_once_and_the_newest_first(
     assert read_own_flows(feed) == dict(SPREAD_ROWS)
 
 
-def test_narrow_post_ends_before_its_timeout_blocks_the_feed(feed, monkeypatch):
+@pytest.mark.parametrize(("wait_s", "expected"), [(0, 6), (40, 2), (58, 0)])
+def test_narrow_post_ends_before_its_timeout_blocks_the_feed(feed, monkeypatch, wait_s, expected):
     store_large_chunks(feed, monkeypatch)
-    operations = record_operations(feed)
+    operations, feed.queue_time = record_operations(feed), 1000 - wait_s
     monkeypatch.setattr(
-        "splitcast.storage.readings.post_writer.monotonic", lambda: 10 * len(operations)
+        "splitcast.storage.readings.post_writer.read_monotonic", lambda: 1000 + 10 * len(operations)
     )
     with pytest.raises(ReplicaUnavailableError, match="site import"):
         feed.post_rows(SPREAD_ROWS, source_interval="300")
-    assert len(operations) == 6
+    assert len(operations) == expected
 
 
 @pytest.mark.parametrize("factors", [(1, 1), (1, 2), (1, 100), (100, 1)])

@@ -11,7 +11,6 @@ from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager
 from operator import attrgetter
-from time import monotonic
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -22,13 +21,13 @@ from splitcast.storage.readings.changes import OperationWriter
 from splitcast.storage.readings.operations import OperationResult
 from splitcast.storage.readings.posts import RequestKey, plan_request
 from splitcast.storage.readings.stamps import POST_BIT, STAMP_STEP
+from splitcast.system.clocks import read_monotonic
 
 MAX_RECORDED_POST_COUNT = 16_384
 MAX_RECORDED_ID_COUNT = 2_000_000  # of detectors in all of those
 MAX_RECORDED_AGE_S = 600
 UNKNOWN_STAMP = 1 << 63  # above any other
 OVERTAKEN_MESSAGE = "later posts were stored first; repeat the request"
-BULK_TIMEOUT_S = 55  # below the server's, after which no other post starts until this one ends
 MAX_STAMP_INCREMENT = 256  # a STAMP_STEP has room for all posts that the queues admit
 
 
@@ -68,8 +67,13 @@ class PostWriter:
         self._forgotten_time = -float("inf")  # of the last arrival whose stamp is not recorded
 
     def store_post(
-        self, contents: list[ReadingParts], key: RequestKey | None, arrival_time: float
+        self,
+        contents: list[ReadingParts],
+        key: RequestKey | None,
+        arrival_time: float,
+        deadline: float = math.inf,
     ) -> OperationResult:
+        """No operation begins after the monotonic time `deadline`."""
         blocks = [item.block for item in contents]
         post = Post(
             arrival_time,
@@ -77,7 +81,7 @@ class PostWriter:
             max((block.timestamps.item(-1) for block in blocks), default=0) + self._interval_s,
             frozenset().union(*(block.detector_ids for block in blocks)),
         )
-        deadline = monotonic() + (BULK_TIMEOUT_S if key and key.split_times else math.inf)
+        _check_deadline(deadline)
         first, *others = plan_request(contents, key)
         with self._exclude_overlapping_posts(post) as stamp:
             try:
@@ -95,11 +99,7 @@ class PostWriter:
         # The others get the same stamp, and the sum of all results.
         results = [result]
         for operation in others:
-            if monotonic() > deadline:
-                raise ReplicaUnavailableError(
-                    f"only a part of the post was stored in {BULK_TIMEOUT_S} s, because it has "
-                    "rows of many past intervals; use `site import`, or send fewer of those at once"
-                )
+            _check_deadline(deadline)
             results.append(self._writer(operation))
         return replace(results[-1], is_superseded=any(item.is_superseded for item in results))
 
@@ -161,3 +161,11 @@ class PostWriter:
             oldest = posts.popleft()
             self._stored_id_count -= len(oldest.detector_ids)
             self._forgotten_time = max(self._forgotten_time, oldest.arrival_time)
+
+
+def _check_deadline(deadline: float) -> None:
+    if read_monotonic() > deadline:
+        raise ReplicaUnavailableError(
+            "the post was not completed in time, because it has rows of many past intervals; "
+            "use `site import`, or send fewer such posts at once"
+        )
