@@ -145,6 +145,9 @@ def fill_limited_gap(
         first_poll = site.run_poll()
         for _ in range(120):
             poll = site.run_poll()
+            progress = site.service.read_saved_source("feed").state.progress
+            if progress.timestamp >= wall_clock.now - 60 and not progress.gaps:
+                break
     assert not site.service.read_saved_source("feed").state.progress.gaps
     return poll if query else first_poll, 2 * int(5 + 60 * hour_count) - len(site.get_flows())
 
@@ -298,3 +301,14 @@ def test_restore_after_a_start_requests_the_gap_since_the_backup(site, feed, wal
     assert site.store_message(site.create_message(poll)).is_conflict  # which restarts the source
     start_source(site, feed)
     site.wait_for_flows(list_flows())
+
+
+def test_missing_end_is_requested_although_a_larger_reply_follows(site, wall_clock):
+    def select_rows(rows):
+        """It shortens each range to 3 hours, and each long reply has more records than the last."""
+        rows = [row for row in rows if row[0] < rows[0][0] + 3 * 3600]
+        extra_count = next(extra_counts) if len(rows) == 360 else 0
+        return rows + [(rows[0][0], f"x{index}") for index in range(extra_count)]
+
+    extra_counts = count()
+    assert fill_limited_gap(site, wall_clock, select_rows, hour_count=30, overlap=300)[1] == 0

@@ -214,7 +214,8 @@ class CatchUp:
         elif not is_half:
             self._length.observe_success(is_quick)
         first = start if is_half else since
-        return limit.divide_window(first, end, rows.record_count) if is_doubtful else []
+        ends = self._list_missing_ends(start, end, rows, True)
+        return limit.divide_window(first, end, rows.record_count, ends) if is_doubtful else []
 
     def _confirm_empty_body(self, start: int, end: int, fetcher: PageFetcher) -> bool:
         """Return whether the window has kept its empty body while the feed sent new readings."""

@@ -22,7 +22,8 @@ class RowLimit:
         is_inexact = mapping and (mapping.has_filter() or len(list_texts(mapping.records)) > 1)
         self.share, self._interval_s = INEXACT_SHARE if is_inexact else 1.0, interval_s
         self.max_count = 0
-        self._halves: dict[Window, int] = {}  # with the count of the reply that they divide
+        # With the count and the missing ends of the reply that they divide
+        self._halves: dict[Window, tuple[int, list[Window]]] = {}
         self._advances_s = deque[int]([0], ADVANCE_COUNT)  # of the newest reading, by poll
         self._advance_time = 0.0  # the Unix time of the last
 
@@ -40,23 +41,27 @@ class RowLimit:
             self._advance_time = time.time()
         return self.observe_count(count) and is_backlog
 
-    def divide_window(self, start: int, end: int, count: int) -> list[Window]:
-        """Return the halves of a reply's whole range, which need no overlap."""
+    def divide_window(self, start: int, end: int, count: int, ends: list[Window]) -> list[Window]:
+        """Return the halves of a reply's whole range, which need no overlap.
+
+        They cover its missing `ends`, which a limit of another kind may have caused.
+        """
         middle = (start + end) // 2
         halves = [(middle, end), (start, middle)]
-        self._halves |= dict.fromkeys(halves, count)
+        self._halves |= dict.fromkeys(halves, (count, ends))
         return halves
 
     def is_half(self, window: Window) -> bool:
         return window in self._halves
 
     def remove_whole_windows(self, windows: Iterable[Window]) -> tuple[Window, ...]:
-        """Omit the halves of the replies that a larger one has since shown to be whole."""
-        windows = tuple(
-            x for x in windows if x not in self._halves or self._is_doubtful(self._halves[x])
-        )
-        self._halves = {x: self._halves[x] for x in windows if x in self._halves}
-        return windows
+        """Replace the halves of the replies that a larger one has since shown to be whole."""
+        remaining: dict[Window, None] = {}
+        for window in windows:
+            count, ends = self._halves.get(window, (0, []))
+            remaining |= dict.fromkeys(ends if count and not self._is_doubtful(count) else [window])
+        self._halves = {x: self._halves[x] for x in remaining if x in self._halves}
+        return tuple(remaining)
 
     def _is_doubtful(self, count: int) -> bool:
         return count > 0 and count >= self.share * self.max_count
