@@ -36,6 +36,23 @@ the 169 above, the one that had failed once, and the two scripts of periods, who
 
 Only each script's default variant ran. The variants that options select, `--control` and the load scripts did not.
 
+## The rerun after the later fixes
+
+On `413ada73`, with 3 jobs on 3 busy cores, 164 of the 187 scripts passed with the patch of then. The others were examined on later commits, and the patch now has their adaptations.
+
+| Verdict | Count | Scripts |
+|---|---|---|
+| Fails as in the table below | 10 | large_post_after_timeout, state_removed_keeps_confirming, kd4, ks1, ks2, ks22, restore_omits_later_posts_notice, merge_after_rollback, retention_and_restore, restore_undoes_merged_posts. Only their last lines were compared. |
+| Shows its known issue again, once its sites have last week's readings | 2 | ks7; ks15 in its case `jump` |
+| Passes once its sites have last week's readings | 4 | ks3, ks5, ks25; ks16, whose neighbor without flows also needs `low_count = 0`. They wait for `joint`, which an empty embedding no longer gives. |
+| Waits for the `joint` forecast on empty embeddings that it was written to expose | 1 | ks11_zero_embeddings; not adapted |
+| Passes with the present decoder and order of the slots | 2 | core/low_count_rules_bypassed, values/low_count_rule_bypassed. Their imports are not in the released 0.7.0 either. |
+| Passes unchanged once tcpdump is installed | 1 | one_way_outage_exceeds_budget: 8,810 of 10,000 bytes in 1 s, and 47,393 of 50,000 in 10 s |
+| Showed a bug, and passes since its fix | 1 | clock_jump_at_trainer: [QW1](bugs/bug-qw1-wrong-clock-without-successor.md). The patch also replaces `time.sleep` in its replicas, which fails under libfaketime. |
+| Not run, for lack of 0.4.0 | 2 | release_rollback_stays_unavailable, upgrade_repeated_key |
+
+So 172 pass. kd5 and post_during_detector_change, which the table below lists, are among them.
+
 ## Scripts that do not pass
 
 | Script | Verdict | Cause and replacement |

@@ -467,13 +467,14 @@ def test_follower_that_gets_leases_but_no_entries_does_not_answer_from_its_store
     wait_until(lambda: not has_current_stores() and follower.replica.has_current_access(), 20)
 
 
-def test_step_of_a_wrong_wall_clock_does_not_enter_the_log(replicas, trainer, monkeypatch):
+@pytest.mark.parametrize("fault", [None, "worker_stalled"])  # which leaves no successor
+def test_step_of_a_wrong_wall_clock_does_not_enter_the_log(replicas, trainer, monkeypatch, fault):
     service = trainer.replica._service
     monkeypatch.setattr(service.node.health, "get_present_fault", lambda _: None)
     for each in replicas:
-        monkeypatch.setattr(each.replica._service.node.health, "get_recent_fault", lambda _: None)
+        monkeypatch.setattr(each.replica._service.node.health, "get_recent_fault", lambda _: fault)
     followers = service.node.leader.followers.values()
-    wait_until(lambda: all(each.acknowledgment.fault is None for each in followers))
+    wait_until(lambda: all(each.acknowledgment.fault == fault for each in followers))
     observe_health = service._observe_health
 
     def observe_jumped_clock(now):

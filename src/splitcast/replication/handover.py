@@ -69,6 +69,7 @@ class Succession:
     def __init__(self, name: str, log: Log, leader: Leader, health: Health, timing: Timing) -> None:
         self.successor: str | None = None  # while a handover is in progress
         self.is_requested = False  # the leader is to be removed from the group
+        self.has_wrong_clock = False  # the leader's, at the last `select_successor`
         self._fault: Fault | None = None
         self._name = name
         self._log = log
@@ -85,10 +86,11 @@ class Succession:
             timeout_s = timing.handover_timeout_s
         if now - self._start_time > timeout_s:
             self.successor = self._fault = None
+        wrong_clocks = find_wrong_clocks(self._name, self._log, leader, self._health, now)
+        self.has_wrong_clock = self._name in wrong_clocks
         if now - self._start_time < 2 * timeout_s or not leader.has_committed:
             return
-        wrong_clocks = find_wrong_clocks(self._name, self._log, leader, self._health, now)
-        fault = "wrong_clock" if self._name in wrong_clocks else self._get_fault(now)
+        fault = "wrong_clock" if self.has_wrong_clock else self._get_fault(now)
         if not (fault or self.is_requested) or now < leader.inherited_expiry:
             return
         rank = FAULT_RANKS.get(fault, math.inf) if fault else math.inf

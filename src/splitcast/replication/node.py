@@ -116,6 +116,11 @@ class Node:
     def is_handing_over(self) -> bool:
         return self._succession is not None and self._succession.successor is not None
 
+    @property
+    def _withholds_steps(self) -> bool:
+        """A wrong clock gives a wrong origin, also while no follower can take over."""
+        return self.is_handing_over or bool(self._succession and self._succession.has_wrong_clock)
+
     def get_read_lease(self) -> ReadLease | None:
         """Return what this replica may serve until the lease's expiry."""
         if self.log.vote.is_removed:  # it has forgotten which leases it has returned
@@ -152,7 +157,7 @@ class Node:
 
         `changed_bytes` is the size of the step as a difference from its predecessor.
         """
-        if not (leader := self.get_trainer(now)) or leader.epoch != epoch or self.is_handing_over:
+        if not (leader := self.get_trainer(now)) or leader.epoch != epoch or self._withholds_steps:
             return None
         self._step_time = leader.step_time = now
         index = leader.append_entry(Entry(epoch, command, step=step))
@@ -281,7 +286,7 @@ class Node:
         if not ((leader := self.leader) and self._succession):
             return
         self._succession.select_successor(now)
-        if self.is_handing_over:
+        if self._withholds_steps:
             leader.cancel_publication()
         leader.fault = self.health.get_recent_fault(now)
         offset = find_majority_offset(self.name, self.log, leader, self.health, now)
