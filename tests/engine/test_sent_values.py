@@ -226,6 +226,23 @@ def test_new_block_at_the_address_of_a_former_one_is_compared(monkeypatch):
     assert np.abs(second - first)[second.any(axis=2)].max() < 0.03
 
 
+EXPIRY_IS_UNCOMPARED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="MB24: an expiry counts as no change of readings"
+)
+
+
+@pytest.mark.parametrize("member_count", [0, pytest.param(1, marks=EXPIRY_IS_UNCOMPARED)])
+def test_expiry_of_the_readings_of_too_few_members_gives_no_time_a_second_value(member_count):
+    site = Site(history_days=3)
+    site.flows[:244, member_count:3] = np.nan
+    site.start_engine(SavedState())
+    before = site.encode_past()
+    site.advance_rows(144)
+    after = site.encode_past()
+    pairs = [(before[x][SLOT, 2:], after[x][SLOT, 2:]) for x in before.keys() & after.keys()]
+    assert max(np.abs(x - y).max() for x, y in pairs if x.any() and y.any()) < 0.03
+
+
 @pytest.mark.parametrize("history_days", [2, 4])
 def test_change_of_the_window_is_no_change_of_the_readings(history_days):
     site = Site(history_days=3)
