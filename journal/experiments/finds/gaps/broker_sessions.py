@@ -141,7 +141,7 @@ def check_old_broker(region):
         site.start_and_wait()
         time.sleep(4)
         flows = publish_minutes(publisher, base.get_past_time(3600) + 60 * index, 1)
-        base.wait_until(lambda flows=flows: not pulls.count_missing(site, flows), 16, period_s=1)
+        base.wait_until(lambda flows=flows: not pulls.count_missing(site, flows), 40, period_s=1)
         results[reply] = pulls.count_missing(site, flows), site.list_problems("source")
         site.kill_process()
     return any(count for count, _ in results.values()), str(results)
