@@ -73,3 +73,10 @@ Each script runs the unchanged programs, exits with 1 while its bug shows, and p
 - After any change of a directory's options, an older file replaces the revisions of a file that was removed.
 - An import that repeats one reading of a detector is not checked for omitted lanes at any of its times.
 - Not tried: brokers other than Mosquitto 2.0.11, QoS 0 and 2, a broker with TLS, and a restore after a change of options.
+- At a broker that ignores MQTT 5, each connection now waits for two timeouts of 10 s.
+
+## What was read
+
+The last commit read in `sources/`, `ingest/` and `client.py` is 28d19c57. With its sources, the cases of QT1, QT2, QT17 and the three refusals pass.
+The others passed before that commit, except `changed_options.py check_upgrade`, which is QT13's open part.
+The changes of `ingest/service.py` that split posts were read, but not tested. Not read: most of the fixes' tests, and the later changes of `storage/readings/posts.py`.

@@ -139,7 +139,7 @@ def check_old_broker(region):
     results = {}
     for index, reply in enumerate(replies):
         site.start_and_wait()
-        time.sleep(4)
+        region.wait_for_subscriber()  # the broker keeps no message before the first session
         flows = publish_minutes(publisher, base.get_past_time(3600) + 60 * index, 1)
         base.wait_until(lambda flows=flows: not pulls.count_missing(site, flows), 40, period_s=1)
         results[reply] = pulls.count_missing(site, flows), site.list_problems("source")
