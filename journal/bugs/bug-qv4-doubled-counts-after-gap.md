@@ -1,0 +1,9 @@
+# QV4: Counts that return doubled from a gap are sent as traffic
+
+State: open
+
+Found by the independent tester `verdicts`, a model, with `verdicts/doubled_counts_after_gap_are_sent.py`. A feed of minutes is down for 20 minutes and returns doubled, while its neighbor's feed is down. [The report](../experiments/finds/verdicts/FINDS.md) has the results.
+
+**Cause.** `is_multiplied` in `history/screening/evidence.py` needs whole counts in the 16 rows before the shift, and a gap has none.
+
+**Test.** tests/history/test_closure_evidence.py: `test_counts_that_return_doubled_from_a_gap_are_multiplied`.
