@@ -66,7 +66,7 @@ All ran on four cores of a busy machine, once each.
 - A site of 20,000 detectors started after a day's outage of a paged feed with `{{since}}` and `{{now}}`. It had live readings after 11 s, and the 28.8 million of the gap after 137 s. The source's process peaked at 131 MB.
   The export of one detector was compared, and was exact.
 - `sources/load_and_check.py` ran a URL, a directory and a broker at three replicas, with kills and pauses. After the change to the order of files, three runs with 40 faults had exactly the 216,550 expected readings.
-- `experiments/finds/pulls/all_faults.py` runs the three kinds at three replicas through retention, kills, pauses, partitions, clock steps, changed DATEX II tables, outages of the feed, backups and restores, with revisions and corrections. Its first run had exactly the 10,020 expected readings at each replica, and no failed forecast request.
+- `experiments/finds/pulls/all_faults.py` runs the three kinds at three replicas through retention, kills, pauses, partitions, clock steps, changed DATEX II tables, outages of the feed, backups and restores, with revisions and corrections. Four runs of three seeds had exactly the 10,020 to 13,500 expected readings at each replica, and no failed forecast request.
 - A site of 0.7.0 with all three kinds of source, a retained message and three corrections was upgraded. It stored what had queued, and replaced nothing.
 
 ## Cost

@@ -247,7 +247,9 @@ def check_all_faults(region):
             backups.extend([path] * (not run_site_command(trainer, "backup", path).returncode))
         else:
             arguments = generator.choice(backups), "--readings-only"
-            return not run_site_command(trainer, "restore", *arguments).returncode
+            result = run_site_command(trainer, "restore", *arguments)
+            # A complete restore exits with 1 if the store has other values than the backup.
+            return "Error" not in result.stderr and result.returncode in (0, 1)
         return True
 
     targets = run_feeds, run_operator, read_forecasts
