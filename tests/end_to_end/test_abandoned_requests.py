@@ -25,7 +25,7 @@ def site(tmp_path):
 
 
 @contextmanager
-def abandon_post(site, replica, path, token, body):
+def abandon_post(site, replica, path, token, body, timeout_s=CLIENT_TIMEOUT_S):
     """The block runs after the client's timeout, and before the worker of `replica` resumes."""
     with closing(http.client.HTTPConnection(urlsplit(replica.url).netloc)) as connection:
         connection.request("GET", "/healthz")
@@ -35,8 +35,9 @@ def abandon_post(site, replica, path, token, body):
         try:
             connection.request("POST", path, json.dumps(body), {"Authorization": f"Bearer {token}"})
             send_request(replica, "/healthz")  # the server has then read the post
-            time.sleep(CLIENT_TIMEOUT_S)
+            time.sleep(timeout_s)
             connection.sock.shutdown(socket.SHUT_WR)
+            time.sleep(CLIENT_TIMEOUT_S - timeout_s)
             yield
         finally:
             with suppress(psutil.NoSuchProcess):
@@ -44,11 +45,12 @@ def abandon_post(site, replica, path, token, body):
         assert connection.getresponse().status == 503
 
 
-def test_post_that_its_client_abandoned_in_a_stalled_worker_is_not_stored(site):
+@pytest.mark.parametrize("timeout_s", [0, CLIENT_TIMEOUT_S])
+def test_post_that_its_client_abandoned_in_a_stalled_worker_is_not_stored(site, timeout_s):
     trainer, (follower, _) = wait_for_roles(site.replicas)
     timestamp = int(time.time()) // 60 * 60 - 120
     body = {"readings": [{"timestamp": timestamp, "detector_id": "a0", "flow": 111}]}
-    with abandon_post(site, follower, "/v1/readings", follower.write_token, body):
+    with abandon_post(site, follower, "/v1/readings", follower.write_token, body, timeout_s):
         wait_until(lambda: post_reading(trainer, timestamp, 22).status == 200)
     wait_until(lambda: post_reading(follower, timestamp + 60, 23).status == 200)
     rows = [line.split(",") for line in export_readings(follower).splitlines()]

@@ -54,6 +54,13 @@ def has_client_timed_out(client_socket: socket.socket, request_age_s: float) -> 
     return state != TCP_ESTABLISHED
 
 
+def may_have_left(client_socket: socket.socket, request_age_s: float) -> bool:
+    """Like `has_client_timed_out`, but an early close counts too once the request has waited."""
+    state = _read_state_and_ages(client_socket)[0]
+    is_recent = state == TCP_CLOSE_WAIT and request_age_s <= MAX_HALF_CLOSE_DELAY_S
+    return state != TCP_ESTABLISHED and not is_recent
+
+
 def _read_state_and_ages(client_socket: socket.socket) -> tuple[int, ...]:
     info = client_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _STATE_AND_AGES.size)
     return _STATE_AND_AGES.unpack(info)

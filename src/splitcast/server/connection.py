@@ -20,6 +20,7 @@ from splitcast.http.handshake_queue import (
     INPUT_AGE_RESOLUTION_S,
     has_client_timed_out,
     is_abandoned,
+    may_have_left,
     read_input_age_s,
 )
 from splitcast.http.job_queue import JobResult
@@ -404,7 +405,10 @@ class HttpConnection(asyncio.Protocol):
         return WaitingClient(self._descriptor, self._wait_start_time) if is_open else None
 
     def _is_job_abandoned(self, response: asyncio.Future[JobResult]) -> bool:
-        return response.done() or self._transport.is_closing() or self._has_client_timed_out()
+        if response.done() or self._transport.is_closing():
+            return True
+        client_socket = self._transport.get_extra_info("socket")
+        return may_have_left(client_socket, read_monotonic() - self._wait_start_time)
 
     def _has_client_timed_out(self) -> bool:
         client_socket = self._transport.get_extra_info("socket")

@@ -10,7 +10,7 @@ from functools import partial
 
 from splitcast.errors import AbandonedRequestError, WorkerUnavailableError
 from splitcast.http.endpoint import Retry
-from splitcast.http.handshake_queue import has_client_timed_out, is_abandoned
+from splitcast.http.handshake_queue import has_client_timed_out, is_abandoned, may_have_left
 from splitcast.http.job_queue import JobResult
 from splitcast.http.limits import ApiCounters
 from splitcast.http.request_body import RequestBody
@@ -131,10 +131,11 @@ class ExtraServerProcess(MainServerInterface):
     async def _run_request(
         self, request: Request, client: socket.socket | None, wait_start_time: float
     ) -> bytes:
-        def has_timed_out() -> bool:
+        def has_timed_out(
+            test_client: Callable[[socket.socket, float], bool] = has_client_timed_out,
+        ) -> bool:
             return self._channel.disconnected.is_set() or (
-                client is not None
-                and has_client_timed_out(client, read_monotonic() - wait_start_time)
+                client is not None and test_client(client, read_monotonic() - wait_start_time)
             )
 
         try:
@@ -148,7 +149,8 @@ class ExtraServerProcess(MainServerInterface):
             while isinstance(response := self._router.run_endpoint(request), Retry):
                 await asyncio.wait([response.future])
             if isinstance(response, asyncio.Future):
-                request.is_abandoned = partial(_is_job_abandoned, response, has_timed_out)
+                has_left = partial(has_timed_out, may_have_left)
+                request.is_abandoned = partial(_is_job_abandoned, response, has_left)
             result = await response if isinstance(response, asyncio.Future) else response
             assert isinstance(result, bytes)
             return result
