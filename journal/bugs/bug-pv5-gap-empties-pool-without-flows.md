@@ -18,6 +18,7 @@ Found by [the review of the pools](pools-review.md#sites-without-flows), which h
 
 The leakage is of one seed, 17 days and 3,000 updates. The scripts are [pool_outages.py](../experiments/wrong_forecasts/pool_outages.py) and [low_count_pools.py](../experiments/wrong_forecasts/low_count_pools.py).
 
-**Cost.** The messages now remove 1.1% of a neighbor's error instead of 0.9%. The attack with known pools was not run.
+**Cost.** The messages now remove 1.1% of a neighbor's error instead of 0.9%. With 300 updates on METR-LA, the independent tester `verdicts`, a model, measured the attack with known pools:
+it removes 2.0% instead of 0.4% with late readings, and 1.5% instead of 0.6% with detectors that are dead for days.
 
 **Test.** tests/model/test_disclosure.py: `test_gap_of_one_detector_leaves_other_low_count_detectors_in_a_pool` and `test_low_count_pools_are_disjoint_and_large`.

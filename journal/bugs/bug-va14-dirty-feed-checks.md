@@ -7,14 +7,14 @@ The documents admitted six failed checks (KD28, KJ25). Three remain, and none of
 **Cause.** One detector in vehicles per hour was masked only above a ceiling, which a factor of 4 rarely reaches. A closure extended only one step beyond the detectors that had proven it.
 A closure also needed its proof anew in every interval. On one evening of LUZERN, streets were closed for 9 hours between about 12 flowing detectors, and they were masked as dead whenever one vote was missing.
 
-**Fix.** A long run of high multiples proves one detector's unit, and a single low estimate does not end it. A closure extends along recent stops, and lasts while two nearby detectors are stopped or reduced.
+**Fix.** A long run of high multiples proves one detector's unit, and a single low estimate does not end it. A closure extends along recent stops, and lasts while two nearby detectors are stopped or reduced and one counts a few vehicles ([QV1](bug-qv1-dead-loops-stay-closed.md)).
 With `--seed 53 --days 4`:
 
 | Check | 0.7.0 | With the run and the extension | Now | Limit |
 |---|---|---|---|---|
 | PEMS08: forecast over usual flow, 15 minutes after closing | 0.56 | 0.2 | 0.2 | 0.25 |
 | LUZERN: single detectors in vehicles per hour, masked | 4.5% | 98.6% | 99.6% | 99% |
-| LUZERN: MAE of clean data over no screening | +1.0% | +0.88% | -0.13% | 0.1% |
+| LUZERN: MAE of clean data over no screening | +1.0% | +0.88% | +0.03% | 0.1% |
 | LUZERN: 15 minutes after closing; after reopening | 1.15; 0 | 1.15; 0 | 1.15; 0 | 0.25; 0.75 |
 | PEMS08: MAE of clean data over no screening | +0.11% | +0.11% | +0.11% | 0.1% |
 
@@ -26,8 +26,7 @@ Screening masks 9 hours of them, and the check scores them as true. Passing it w
 **Still open.** Two adjacent detectors that stop between flowing ones send the same readings whether their road is closed or their common cabinet has failed. They are `stuck` and `undecided`, with an interval from 0.
 Taking one vote for a proof served 53% (PEMS08) and 20% (PEMS04) more of the dead readings of the case `faulty` as closed, so it was not chosen.
 
-**Cost.** A dead loop beside a closure stays `closed` more often. In PEMS08's dirty feed, 95.8% instead of 96.2% of the dead readings are masked, and the MAE is 0.27% above its control instead of equal to it.
-Counting only the original votes would avoid most of the first, but masked 46 instead of 23 of LUZERN's closed readings; 111 were masked before.
+**Cost.** A dead loop beside a closure stays `closed` more often: 1,575 instead of 1,437 dead readings of PEMS08's dirty feed are unmasked, which is 0.4% more of them.
 
 **Test.** tests/history/test_faults.py: `test_one_detector_that_switches_to_vehicles_per_hour_is_masked_until_it_returns`, `test_one_low_estimate_does_not_end_the_wrong_unit_of_a_detector`,
 `test_closure_extends_along_detectors_that_stop_one_after_another` and `test_proven_closure_in_a_dense_network_outlasts_some_of_its_votes`.

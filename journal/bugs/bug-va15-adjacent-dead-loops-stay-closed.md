@@ -6,7 +6,7 @@ Found with the new case `faulty`. The forecast is 0 with the flag `closed`, and 
 
 **Cause.** Three adjacent detectors that stop together prove a closure, and that proof never expired.
 
-**Fix.** A closed road diverts its traffic. So a flow site examines a closure's first whole workday: if none of its detectors has counted, and all counting ones near it had their usual traffic, they have failed.
+**Fix.** A closed road diverts its traffic. So a flow site examines each of a closure's first 3 whole workdays: if none of its detectors has counted, and all counting ones near it had their usual traffic, they have failed.
 They are then `stuck`, with an interval from 0. A weekend's closure has no whole workday. Later days are not examined, since the typical values adapt to a real closure.
 
 In the case `faulty` with interleaved ownership, the dead readings that count as closed fell from 18,683 to 8,602 on PEMS08, and the MAE at dead detectors from 65.4 to 58.9.
@@ -14,7 +14,7 @@ On PEMS04 they fell only from 29,658 to 28,115: most of its groups are a site's 
 
 **Cost.** An undeclared closure that changes no nearby detector by a quarter is forecast as open after 1 to 4 days, with that flag and interval.
 
-**Open.** Until that workday ends, and without counting detectors nearby, the readings are those of a closure. A daily dropout of adjacent loops is learned as a nightly closure.
+**Open.** Until the first workday ends, if all 3 are unusual, and without counting detectors nearby, the readings are those of a closure. A daily dropout of adjacent loops is learned as a nightly closure.
 
 **Failed attempts.** The nearby detectors were first compared with the site's median change, which refuted a real closure that had reduced the whole site.
 

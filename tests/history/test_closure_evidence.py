@@ -3,8 +3,6 @@
 from datetime import UTC, datetime
 from itertools import combinations
 
-import pytest
-
 from splitcast.history.history import History
 from splitcast.region.manifest import Link
 from splitcast.settings.annotations import Annotation
@@ -14,7 +12,6 @@ from tests.history.test_faults import Corridor
 TUESDAY_MORNING = MONDAY + 15 * DAY_S + 10 * HOUR_S
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="QV1: dead loops hold each other")
 def test_dead_loops_in_a_dense_network_are_stuck_after_a_gap_of_the_others():
     corridor = Corridor(NOON + 2 * DAY_S, "speed", 12)
     links = [Link(*pair, 100.0) for pair in combinations(corridor.ids, 2)]
@@ -24,7 +21,6 @@ def test_dead_loops_in_a_dense_network_are_stuck_after_a_gap_of_the_others():
     assert corridor.advance_to(corridor.end) == {"stuck": ["d0", "d1", "d2"]}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="QV2: a masked detour is ignored")
 def test_closure_with_a_masked_detour_stays_closed():
     corridor = Corridor(TUESDAY_MORNING + 3 * DAY_S)
     corridor.set_failure("zero", slice(4, 7), TUESDAY_MORNING)
@@ -32,7 +28,6 @@ def test_closure_with_a_masked_detour_stays_closed():
     assert corridor.advance_to(corridor.end).get("closed") == ["d4", "d5", "d6"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="QV4: a gap hides earlier counts")
 def test_counts_that_return_doubled_from_a_gap_are_multiplied():
     road = Road(60)
     road.now += 1200
@@ -40,7 +35,6 @@ def test_counts_that_return_doubled_from_a_gap_are_multiplied():
     assert road.history.get_health(road.now).find_multiplied_columns() is not None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="QV5: only one day is examined")
 def test_closure_is_refuted_after_an_outage_on_its_first_workday():
     corridor, wednesday = Corridor(TUESDAY_MORNING + 4 * DAY_S), MONDAY + 16 * DAY_S
     corridor.set_failure("zero", slice(4, 7), TUESDAY_MORNING)
@@ -48,7 +42,6 @@ def test_closure_is_refuted_after_an_outage_on_its_first_workday():
     assert corridor.advance_to(corridor.end) == {"stuck": ["d4", "d5", "d6"]}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="QV6: typical values have adapted")
 def test_closure_that_outlasts_its_declaration_stays_closed():
     times = TUESDAY_MORNING, TUESDAY_MORNING + 15 * DAY_S
     corridor = Corridor(times[1] + 3 * DAY_S)

@@ -381,7 +381,8 @@ def test_proven_closure_in_a_dense_network_outlasts_some_of_its_votes():
     links = [Link(*pair, 100.0) for pair in combinations(corridor.ids, 2)]
     corridor.history = History(corridor.history.parameters, corridor.ids, links)
     corridor.set_failure("zero", slice(3), NOON)
-    corridor.scale_traffic(0.2, NOON, NOON + HOUR_S, slice(3, 5))
+    corridor.scale_traffic(0.2, NOON, NOON + HOUR_S, 3)
+    corridor.scale_traffic(0.2, NOON, columns=4)
     for duration_s in (HOUR_S, 8 * HOUR_S):
         assert corridor.advance_to(NOON + duration_s).get("closed") == ["d0", "d1", "d2"]
 

@@ -69,16 +69,19 @@ def test_new_site_in_a_jam_forecasts_congestion():
     assert region.predict().congestion[:, 0].mean() > 0.5
 
 
-@pytest.mark.parametrize(("variation", "is_congested"), [(0.3, True), (0, False)])
+@pytest.mark.parametrize(
+    ("changes", "is_congested"),
+    [([0.3] * 3 + [-0.3] * 6 + [0.3] * 3, True), ([0] * 12, False), ([0.12, -0.12] * 6, False)],
+)
 def test_new_detectors_with_low_varying_speeds_beside_fast_ones_are_congested(
-    variation, is_congested
+    changes, is_congested
 ):
-    """Steady low speeds are those of a slower road."""
+    """Steady or merely noisy low speeds are those of a slower road."""
     region = Region()
     site = region.site
     site.history, site.now = History(site.history.parameters, site.ids), site.now - HOUR_S
-    for sign in [1, -1] * 3:
-        site.feed(600, columns=slice(5, 9), speed=0.3 * (1 + sign * variation))
+    for change in changes:
+        site.feed(300, columns=slice(5, 9), speed=0.3 * (1 + change))
     congestion = region.predict().congestion[:, 0]
     assert (congestion > 0.7).tolist() == [False] * 5 + [is_congested] * 4 + [False] * 6
     assert is_congested or congestion.max() < 0.2

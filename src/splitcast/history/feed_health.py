@@ -22,7 +22,7 @@ from splitcast.history.screening.rules import (
     UNKNOWN_NOISE,
     UNUSUAL_ZERO_EVIDENCE,
 )
-from splitcast.history.screening.shifts import Shift
+from splitcast.history.screening.shifts import MAX_GAP_S, Shift
 from splitcast.history.screening.speeds import count_stuck_rows, find_steady_queues
 from splitcast.schema.arrays import Booleans, Floats, Integers
 from splitcast.schema.quantities import Quantity
@@ -190,7 +190,8 @@ class FeedHealth:
         is_counted = is_shifted & ~readings.screener.state.faults.is_faulty
         if shift.is_explained or not rows:
             return None
-        is_proven = is_multiplied(readings.targets, rows, shift.get_offset(), is_counted)
+        gap_rows = MAX_GAP_S // readings.grid.interval_s
+        is_proven = is_multiplied(readings.targets, rows, shift.get_offset(), is_counted, gap_rows)
         return is_shifted if is_proven else None
 
     @property

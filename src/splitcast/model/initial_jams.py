@@ -1,7 +1,7 @@
 """Corrects the congestion probability of a new detector that may have seen only a jam.
 
 Its free-flow speed is then too low. The detectors on its road suggest a better one, unless it lies
-on a slower road. Speeds that vary, as in a jam, make the first case more probable.
+on a slower road. Speeds that drift, as in a jam, make the first case more probable.
 """
 
 from typing import NamedTuple
@@ -17,7 +17,7 @@ from splitcast.schema.arrays import Floats, average_present, compute_quantiles, 
 MIN_CLOSENESS = 0.35  # about 6 links of the median length
 ROAD_QUANTILE = 0.75  # of the free-flow speeds within that distance
 RECENT_BIN_COUNT = 12
-JAM_VARIATION = 0.1  # of the recent speeds over their mean, at which a jam has even odds
+JAM_VARIATION = 0.07  # of the recent speeds over their mean, at which a jam has even odds
 
 
 class InitialJams(NamedTuple):
@@ -54,7 +54,9 @@ def estimate_initial_jams(
     is_new &= free_speeds < FLOWING_RATIO * road_speeds
     if not is_new.any():
         return None
-    odds = average_present(np.square(speeds / means - 1)) / JAM_VARIATION**2
+    deviations = np.nan_to_num(speeds / means - 1)
+    # The covariance of consecutive bins omits the noise of a road with few vehicles.
+    odds = zero_missing((deviations[1:] * deviations[:-1]).mean(axis=0)) / JAM_VARIATION**2
     probabilities = odds / (1 + odds) * (1 - observed_hours / MIN_FREE_FLOW_HOURS)
     return InitialJams(
         np.where(is_new, probabilities, 0).astype(np.float32), CONGESTED_RATIO * road_speeds

@@ -24,6 +24,7 @@ MIN_ZERO_NATS = 14.0  # a chance of about one in a million
 BLOCKED_OCCUPANCY = 0.5  # as a fraction: vehicles stand on the loop
 MAX_USUAL_FACTOR = 1.25  # between a day's total and the typical one, beside a road that is open
 MIN_USUAL_COUNT = 2  # of such detectors, to refute a closure
+EXAMINED_WORKDAYS = 3  # at the start of a closure; later ones are part of the typical values
 
 
 def find_nearby_detectors(detector_ids: Sequence[str], links: Iterable[Link]) -> Integers:
@@ -67,6 +68,7 @@ class Traffic(NamedTuple):
     is_stuck: Booleans  # or failed, so that it shows nothing of its road
     is_blocked: Booleans  # its occupancy is above BLOCKED_OCCUPANCY
     is_recent: Booleans  # it has just stopped, or was_closed
+    has_few_vehicles: Booleans  # a flow above 0 and far below its usual level, stopped or not
     was_closed: Booleans  # its road has been closed since it stopped
 
 
@@ -76,8 +78,9 @@ def find_closures(traffic: Traffic, nearby: Integers) -> Booleans:
     A stopped detector gets a vote from each nearby one that stopped with it, and one for a blocked
     loop. After a recent stop, each reduced one votes too. Two votes prove a closure unless most
     nearby detectors flow; one does if none flows. A proven closure lasts while two nearby detectors
-    are stopped or reduced. A closure extends to nearby detectors that are stopped, or stuck and
-    surrounded, and from there along recent stops.
+    are stopped or reduced, and one counts a few vehicles, which dead loops do not. A closure
+    extends to nearby detectors that are stopped, or stuck and surrounded, and from there along
+    recent stops.
     """
     rows, columns = np.nonzero(traffic.is_stopped | traffic.is_stuck)
     width = len(nearby)
@@ -95,7 +98,7 @@ def find_closures(traffic: Traffic, nearby: Integers) -> Booleans:
     flowing, is_stopped = count_nearby(traffic.is_flowing), traffic.is_stopped[rows, columns]
     is_closed = np.zeros_like(traffic.is_stopped)
     is_held = count_nearby(traffic.is_stopped | traffic.is_reduced) >= MIN_VOTE_COUNT
-    is_held &= traffic.was_closed[rows, columns]
+    is_held &= traffic.was_closed[rows, columns] & (count_nearby(traffic.has_few_vehicles) > 0)
     is_proven = votes >= np.where(flowing, np.maximum(MIN_VOTE_COUNT, flowing / 2), 1)
     is_closed[rows, columns] = is_stopped & (is_proven | is_held)
     required_counts = np.where(is_stopped, 1, np.maximum(2, flowing))
@@ -109,17 +112,19 @@ def find_closures(traffic: Traffic, nearby: Integers) -> Booleans:
 
 
 def find_refuted_closures(
-    is_closed: Booleans, means: Floats, typical: Floats, nearby: Integers
+    is_closed: Booleans, means: Floats, typical: Floats, may_be_detour: Booleans, nearby: Integers
 ) -> Booleans:
     """Return [D]: the detectors of is_closed [D] whose closure has diverted no traffic for a day.
 
     means and typical are that day's flows [hour, D]. No detector of such a closure has counted a
-    vehicle, and all counting ones near it are at their usual level. A declared event has no means.
+    vehicle, and all counting ones near it are at their usual level. A detector of may_be_detour
+    [D] has had traffic that means omits.
     """
     is_known = (means >= 0) & (typical >= 0)
     totals, expected = (item.sum(axis=0, where=is_known) for item in (means, typical))
-    is_counting = ~is_closed & (totals > 0) & (expected > 0)
+    is_counting = ~is_closed & (((totals > 0) & (expected > 0)) | may_be_detour)
     is_usual = np.maximum(totals, expected) < MAX_USUAL_FACTOR * np.minimum(totals, expected)
+    is_usual &= ~may_be_detour
     is_refuted = np.zeros_like(is_closed)
     remaining = set(np.flatnonzero(is_closed).tolist())
     while remaining:

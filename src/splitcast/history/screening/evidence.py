@@ -99,13 +99,17 @@ def has_unit_factor(values: Floats, interval_s: int) -> bool:
     return any(has_whole_values(counts / x) and _is_proof(counts, x) for x in factors)
 
 
-def is_multiplied(flows: Ring, rows: range, offset: float, is_selected: Booleans) -> bool:
+def is_multiplied(
+    flows: Ring, rows: range, offset: float, is_selected: Booleans, gap_rows: int
+) -> bool:
     """Return whether the counts of is_selected [D] are multiplied in rows, which are of a shift.
 
-    Whole counts have then become fractions, or multiples of a whole factor near the offset.
+    Whole counts have then become fractions, or multiples of a whole factor near the offset. Up to
+    gap_rows without readings may precede rows.
     """
-    spans = range(rows.start - MAX_PROOF_ROWS, rows.start), rows[-MAX_PROOF_ROWS:]
+    spans = range(rows.start - gap_rows - MAX_PROOF_ROWS, rows.start), rows[-MAX_PROOF_ROWS:]
     before, counts = (flows.read_rows(span)[:, is_selected] for span in spans)
+    before = before[(before > 0).any(axis=1)][-MAX_PROOF_ROWS:]
     if not (len(counts := counts[counts > 0]) and has_whole_values(before)):
         return False
     factors = range(2, round(math.exp(offset)) + 2)

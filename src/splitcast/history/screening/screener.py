@@ -29,6 +29,7 @@ from splitcast.history.screening.carryover import (
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
 from splitcast.history.screening.closures import (
     BLOCKED_OCCUPANCY,
+    EXAMINED_WORKDAYS,
     MAX_STOP_LAG_S,
     UNDECIDED_ZEROS_S,
     Traffic,
@@ -445,19 +446,31 @@ class Screener:
     def _end_refuted_closures(self, state: ScreeningState, day: int) -> ScreeningState:
         """Return state, in which the closures that day refutes are expired stops.
 
-        Only a closure's first whole workday is examined, since the typical values adapt to it.
+        Only a closure's first whole workdays are examined, since the typical values adapt to it.
+        Those of a detector with under a week of traffic do so after one.
         """
         is_closed = state.closed_rows != NO_ROW
         if not (self._tolerances.is_count and state.reference and is_closed.any()):
             return state
-        start_times = (day - np.arange(7)) * DAY_S
+        start_times = (day - np.arange(REFERENCE_DAYS)) * DAY_S
         local_days = self._grid.convert_to_local(start_times + DAY_S // 2) // DAY_S
         is_workday = self._grid.get_weekdays(local_days) < SATURDAY
         # [D] The whole workdays of each stop
         day_counts = (start_times[is_workday, None] >= state.stop_times).sum(axis=0)
-        is_refuted = (day_counts == 1) & is_workday[0]
+        max_counts = np.where(state.reference.peak > 0, EXAMINED_WORKDAYS, 1)
+        is_refuted = (day_counts > 0) & (day_counts <= max_counts) & is_workday[0]
+        # They have also adapted to a declared closure that a stop continues.
+        times = np.arange(start_times[-1], start_times[0] + DAY_S, HOUR_S)
+        was_declared = mark_periods(
+            self.periods, "closure", times // self._grid.interval_s, self._width
+        )
+        is_refuted &= ~(was_declared & (times[:, None] >= state.stop_times - DAY_S)).any(axis=0)
+        summary = Statistics(*self._summaries[day])
+        rows = day * self._rows_per_day + np.arange(self._rows_per_day)
+        may_be_detour = np.asarray(mark_periods(self.periods, "event", rows, self._width).any(0))
+        may_be_detour |= ((summary.is_excessive > 0) | (summary.rejected > 0)).any(axis=0)
         is_refuted &= find_refuted_closures(
-            is_closed, self._summaries[day][MEAN_FIELD], state.reference.typical, self.nearby
+            is_closed, summary.mean, state.reference.typical, may_be_detour, self.nearby
         )
         closed_times = np.where(is_refuted, state.stop_times, state.faults.closed_times)
         return replace(state, faults=state.faults._replace(closed_times=closed_times))
@@ -685,6 +698,7 @@ class Screener:
                 is_stuck | (is_excess & was_faulty),
                 is_blocked,
                 is_recent,
+                has_few_vehicles=(trusted > 0) & is_low & self._tolerances.is_count,
                 was_closed=np.zeros_like(is_stopped),
             )
             is_closed, is_expired, closed_times = cache.call(
