@@ -70,9 +70,11 @@ The note of each find in journal/bugs/ has its state. QV3 was withdrawn: it was 
 ## Leads
 
 - In process, a new detector at a speed of 50 that varies by 12%, on a road at 100, has a congestion probability of 0.47 after 2 hours. At a865c073, it has 0.01.
+- In process, a real closure that begins on a site's second day is refuted if its detour has 1.4 times its traffic.
 - One vehicle ends the flag of a closure that is 8 days old, as in 0.7.0. The served flow stays near 0.
 - A failure whose first whole workday has left the window at an upgrade is probably never refuted.
 - An upgrade from a865c073 does not compare the digests of the window's first two days.
 - Not tried: replicas, sites of several blocks (85335bb9, fd9c2801), time zones, the rates of false flags at the new daily margin, and load with faults.
 
-The last commit read is 9b774fb2. All changes of `history/` and `model/` since a865c073 were read. Not read: the callers of `mark_damaged` in `worker/`.
+The last commit of main that was read is 35f05728. The later fix of all five, "Take no missing or masked reading as evidence about a closure", was read too, and all scripts pass with it.
+All changes of `history/` and `model/` since a865c073 were read. Not read: the callers of `mark_damaged` in `worker/`.
