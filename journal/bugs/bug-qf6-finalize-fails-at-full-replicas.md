@@ -10,6 +10,6 @@ Found by the independent tester `stores`, a model. A revising feed filled the di
 
 **Cost.** One `statvfs` per post, and up to 64 MB less for readings.
 
-**Open.** Other files can still fill the disks. A reserve for the log would not last: the store never shrinks, and takes whatever space is released for its own reserve. Remove some of those files first.
+**Open.** Other files can still fill the disks. So can a feed that posts to a replica with more room than the others, since only that one checks (`stamps/feed_fills_followers.py`). A reserve for the log would not last: the store never shrinks, and takes whatever space is released for its own reserve. Remove some of those files first.
 
 **Test.** `test_posts_leave_disk_space_for_a_finalization` in tests/storage/readings/test_retention.py, tests/end_to_end/test_full_replica_finalization.py, an expected failure, and journal/experiments/finds/stores/finalize_fails_at_full_replicas.py.

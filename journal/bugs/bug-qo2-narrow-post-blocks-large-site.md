@@ -19,5 +19,7 @@ The day was then confirmed in 7 s, while live posts took at most 0.3 s. The feed
 Appending it needs appendices for split posts and for any number of chunks, which every reader would then have to merge. That was not built.
 HAProxy sees only the small body, and so answers 504 after its attempts of 6 s, although the post is stored. A longer timeout for all posts would delay their failover from a paused replica.
 
+A stream of posts just below the limit still takes all live slots: with one detector's 6 hours each second, 5 of 8 live posts got 503 (QX3, by the tester `stamps`, `stamps/medium_posts_stop_feed.py`).
+
 **Test.** tests/worker/endpoints/test_readings_endpoint.py: `test_narrow_post_rewrites_few_large_chunks_at_once_and_the_newest_first`, `test_repetition_is_split_like_its_first_attempt`.
 tests/http/test_job_queue.py: `test_small_post_that_writes_much_gets_the_bulk_timeout`. Expected failure: `test_repeated_rows_of_dead_detectors_rewrite_no_chunk` in tests/storage/readings/test_appendices.py.

@@ -10,6 +10,7 @@ A post with one row on each of 20 days at a small site took one commit per row (
 **Fix.** The split follows the sizes of the stored chunks. Such a post ends before its timeout, and a dry run gets that timeout too.
 
 The first deadline counted from the start in the worker, so a post that had waited still outlasted its timeout (QS6, `links/waiting_post_stops_feed.py`). It now counts from the same time as the timeout.
+The tester `stamps` then showed that other bulk posts block the feed alike (QX2, `stamps/large_posts_stop_feed.py`), so every bulk post has that deadline. One that needed 55 to 60 s now fails.
 
 **Cost.** A post to more than four chunks looks up the size of each, twice.
 

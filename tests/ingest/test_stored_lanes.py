@@ -37,7 +37,7 @@ def post_body(store, body, detector_ids="ab", writer=None, **query):
     call = SimpleNamespace(
         backend=SimpleNamespace(post_configuration=configuration, reading_service=service),
         request=SimpleNamespace(
-            headers={}, grant=None, queue_time=None, arrival_time=time.monotonic()
+            headers={}, grant=None, is_bulk=False, arrival_time=time.monotonic()
         ),
         open_body=lambda: BytesIO(body.encode()),
         get_parameters=lambda: OPTIONS | query,

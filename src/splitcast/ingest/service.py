@@ -102,12 +102,12 @@ class ReadingService:
         arrival_time: float,
         queue_time: float | None = None,
     ) -> OperationResult:
-        """The server's timeout began at the monotonic `queue_time`."""
+        """Only a bulk post has a `queue_time`: the monotonic time at which its timeout began."""
         self.observer.observe_submission(submission)
         contents, store_post = submission.contents, self._post_writer.store_post
+        if queue_time is not None:
+            store_post = partial(store_post, deadline=queue_time + BULK_TIMEOUT_S)
         if times := self._select_split_times(submission):
-            deadline = (queue_time or arrival_time) + BULK_TIMEOUT_S
-            store_post = partial(store_post, deadline=deadline)
             key = (key or RequestKey(secrets.token_hex(16)))._replace(split_times=times)
         result = store_post(contents, key, arrival_time)
         if result.is_conflict and key and (key := self._match_first_attempt(contents, key)):

@@ -362,9 +362,15 @@ def test_narrow_post_rewrites_few_large_chunks_at_once_and_the_newest_first(
     assert read_own_flows(feed) == dict(SPREAD_ROWS)
 
 
+@pytest.mark.parametrize("has_large_chunks", [True, False])
 @pytest.mark.parametrize(("wait_s", "expected"), [(0, 6), (40, 2), (58, 0)])
-def test_narrow_post_ends_before_its_timeout_blocks_the_feed(feed, monkeypatch, wait_s, expected):
-    store_large_chunks(feed, monkeypatch)
+def test_narrow_post_ends_before_its_timeout_blocks_the_feed(
+    feed, monkeypatch, wait_s, expected, has_large_chunks
+):
+    if has_large_chunks:
+        store_large_chunks(feed, monkeypatch)
+    else:
+        monkeypatch.setattr(posts, "MAX_OPERATION_ROW_COUNT", 1)
     operations, feed.queue_time = record_operations(feed), 1000 - wait_s
     monkeypatch.setattr(
         "splitcast.storage.readings.post_writer.read_monotonic", lambda: 1000 + 10 * len(operations)

@@ -166,6 +166,6 @@ class PostWriter:
 def _check_deadline(deadline: float) -> None:
     if read_monotonic() > deadline:
         raise ReplicaUnavailableError(
-            "the post was not completed in time, because it has rows of many past intervals; "
-            "use `site import`, or send fewer such posts at once"
+            "the post was not completed in time, because it writes many intervals or has waited "
+            "for other large ones; repeat it with the same key, or use `site import`"
         )

@@ -33,9 +33,8 @@ def post_readings(call: Call) -> bytes:
     if readings.dry_run:
         result = service.preview_post(readings, key)
     else:
-        result = service.store_post(
-            submission, key, call.request.arrival_time, call.request.queue_time
-        )
+        queue_time = call.request.queue_time if call.request.is_bulk else None
+        result = service.store_post(submission, key, call.request.arrival_time, queue_time)
         with suppress(SplitcastError, OSError):  # the post is durable, and the next one saves them
             service.save_lane_history(lanes)
     if result.is_conflict:
