@@ -123,6 +123,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [A repeated local time is read only where it is proven](repeated-hour.md)
 - [The memory of an import](import-memory.md)
 - [The state of a pulled source](source-state.md)
+- [Draining an MQTT broker while a write stalls](mqtt-window.md)
 
 ## Stored readings
 
@@ -141,6 +142,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 ## Replicas
 
 - [Replicas: the protocol](replication.md)
+- [A replica's connections keep the uplink's queue short](paced-links.md)
 - [Replicas: what is sent, and how it scales](replication-costs.md)
 - [A lease needs progress](handover.md)
 - [Every change goes through the log](replicated-configuration.md)
@@ -191,6 +193,7 @@ An entry describes the code and the paths of its time. [The package layout](pack
 - [What serving the national load costs](national-serving.md)
 - [Where the time of the national load goes](where-the-time-goes.md)
 - [The hub's worker under the national load](hub-worker.md)
+- [What became of the failures that 0.7.0 admitted](admitted-failures.md)
 - [Contradictions between the documents of 0.7.0](contradictions.md)
 - [The promise checks](promise-check.md)
 - [Tables of the promise check at `7363543` and `206f72f`](promise-check-tables.md)

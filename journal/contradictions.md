@@ -11,7 +11,7 @@ Three readers, models that wrote none of the code, listed 35 contradictions betw
 | The first start of a hub | Text: 43 to 81 s now, on 8 cores. The table of large sites still has the 195 s of 0.7.0, on 4. |
 | The time of a failover | The promise is 1 s. Open: LD1, RP25, RP40 and OV6. |
 | P8 under a national load | P8 stands. Open: SV23 and RP25. |
-| Batches on a hub's worst edge | The rate of 15 stands. See KJ71 in the table of admitted failures. |
+| Batches on a hub's worst edge | The rate of 15 stands. Open for slow steps: KJ71. |
 | "Always fresh", and the limit of 157 neighbors | Text. Freshness at a long round trip is impossible under P4, since the receiver can bound an input's age only by the round trip. |
 | What closes a connection | Text: docs/edges.md was right. |
 | A reading reaches the forecasts within 1 s, 2 s or half a minute | The promise is 1 s, and 2 s for a burst at a large site. Open: LD1 and WK21. |
@@ -39,7 +39,7 @@ Three readers, models that wrote none of the code, listed 35 contradictions betw
 | Subject | Outcome |
 |---|---|
 | "A masked reading is never accepted" | Text: that holds for faults such as `stuck` and `implausible` (VA1, VA2, VA4). A doubt ends after a day, with its flag. |
-| Every rollback is reported | See KD3 in the table of admitted failures. |
+| Every rollback is reported | Two of the three exceptions are fixed. Open: ST22. |
 | The way back to an earlier release | Text: the changelog names only the backup, and docs/operations.md has the steps. |
 | A restore never changes a stored value | Fixed for newer corrections (DR3). Text for the rest: in a damaged period, the backup replaces only a value that was written before it. |
 | The store keeps every reading as sent | Text: screening changes nothing in the store. A speed at a flow of 0 is no reading. |
@@ -47,7 +47,7 @@ Three readers, models that wrote none of the code, listed 35 contradictions betw
 | Exact forecasts within 13 s | Estimates now have the flag `provisional` (WK11). |
 | An annotation applies within 2 s | Fixed beside other screening (WK4). Open in a failover: LD1. |
 | `warming_up` | Text: it has both meanings. |
-| A site in an outage follows its neighbors | See FC26. |
+| A site in an outage follows its neighbors | Open: FC26. |
 | A wrong unit is masked | Fixed for one detector in vehicles per hour. See VA14 for the rest. |
 | A corrupt `state/` | Text: a store ends the site, and a history file or the archive is replaced. |
 | The exit status of `site doctor` | Text: `info` gives 0. |
