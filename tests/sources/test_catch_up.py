@@ -312,3 +312,21 @@ def test_missing_end_is_requested_although_a_larger_reply_follows(site, wall_clo
 
     extra_counts = count()
     assert fill_limited_gap(site, wall_clock, select_rows, hour_count=30, overlap=300)[1] == 0
+
+
+def test_gap_closes_at_a_feed_that_refuses_a_range_without_records(site, wall_clock):
+    def select_rows(rows):
+        return [row for row in rows if not 3600 <= row[0] - START < 4 * 3600] or 404
+
+    _, missing_count = fill_limited_gap(site, wall_clock, select_rows, hour_count=7, overlap=300)
+    assert missing_count == 2 * 180
+
+
+@pytest.mark.parametrize("share", [1.0, 0.8])
+def test_doubtful_replies_leave_the_window_at_half_of_the_overlap(share):
+    length = WindowLength(3600, 60)
+    length.observe_doubt(180, is_quick=False, is_tie=True, share=share)
+    assert length.seconds == 3600
+    for _ in range(9):
+        length.observe_doubt(length.seconds, is_quick=False, is_tie=True, share=share)
+    assert length.seconds == 1800

@@ -4,7 +4,6 @@ If the request has {{now}}, a gap is requested in windows, the newest first, and
 window is saved as progress. Otherwise it is one reply, of any number of pages.
 """
 
-import math
 import shutil
 import tempfile
 import time
@@ -31,7 +30,7 @@ PIECE_DURATION_S = 1.0  # of the requests whose pages are stored together
 MAX_PIECE_BYTES = 16_000_000  # unless one page is larger
 MAX_REPLY_PAGE_COUNT = 1_000_000
 MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 2.0, 600.0
-# Of windows that a feed refuses although it then accepts the present as {{now}}
+# Of windows in a row that a feed refuses although it then accepts the present as {{now}}
 MAX_REFUSAL_COUNT = 2
 # A body without a list of records may be an error, so it ends a window only after this time.
 EMPTY_BODY_DURATION_S, EMPTY_BODY_RETRY_DELAY_S = 600.0, 60.0
@@ -67,7 +66,7 @@ class CatchUp:
         self._interval_s = reader.task.configuration.manifest.parameters.interval_s
         self._length = WindowLength(reader.settings.overlap, self._interval_s)
         self._has_upper_bound = "now" in reader.settings.list_placeholders()
-        self._was_window_refused, self._refusal_count = False, 0.0
+        self._was_window_refused, self._refusal_count = False, 0
         self._pieces: Generator[Poll, None, None] | None = None  # of the current window
         self._retry_delay_s, self._retry_time = MIN_RETRY_DELAY_S, 0.0
         self._error: SourceError | None = None
@@ -171,6 +170,8 @@ class CatchUp:
         self._save_progress(poll := Poll(has_backlog=True), replace(self.progress, gaps=gaps))
         if not gaps:
             self._empty_windows.clear()
+            self._length = WindowLength(self._reader.settings.overlap, self._interval_s)
+            self._was_window_refused, self._refusal_count = False, 0
         yield poll
 
     def _plan_request(self, gap: Window) -> _Request:
@@ -205,7 +206,7 @@ class CatchUp:
             if lacks_start and rows.newest:
                 self._report_loss(start, rows.oldest)
             return []
-        self._refusal_count = -math.inf  # the feed accepts a {{now}} in the past
+        self._refusal_count = 0
         # A shorter range would not help if the feed does not keep to this one.
         excess_s = max(since - rows.oldest, rows.newest - end, 2 * self._interval_s)
         is_doubtful &= end - start > excess_s or not is_half

@@ -6,7 +6,7 @@ from splitcast.sources.polls import SourceError
 
 class WindowLength:
     def __init__(self, overlap_s: float, interval_s: int) -> None:
-        self._min_s = interval_s
+        self._min_s, self._overlap_s = interval_s, int(overlap_s)
         # `_stable_s` is that to which it returns after an error that may have another cause.
         self.seconds = self._stable_s = max(int(overlap_s), HOUR_S)
 
@@ -16,9 +16,12 @@ class WindowLength:
 
     def observe_doubt(self, duration_s: int, is_quick: bool, is_tie: bool, share: float) -> None:
         """A later reply with more records, or with fewer, shows that one of the two is whole."""
+        if duration_s < self.seconds:  # the gap was shorter than a window
+            return
         can_double = is_quick and not is_tie and duration_s <= DAY_S // 2
         factor = 2 if can_double else 0.5 if is_tie or share < 1 else 0.9
-        self.seconds = max(int(factor * duration_s), self._min_s)
+        min_s = min(self._overlap_s // 2, self.seconds)  # a shorter one has hardly fewer records
+        self.seconds = max(int(factor * duration_s), min_s, self._min_s)
         self._stable_s = min(self._stable_s, self.seconds)
 
     def observe_failure(self, error: SourceError, duration_s: int) -> None:
