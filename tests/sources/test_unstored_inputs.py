@@ -103,3 +103,21 @@ def test_secret_is_found_in_each_spelling_of_its_space(tmp_path, text):
     (path := tmp_path / "secret").write_text("two words+")
     settings = PullSettings(url="http://127.0.0.1/{{key}}", every=60, secrets={"key": str(path)})
     assert Credentials(settings).contains_secret(f"http://127.0.0.1:1/?key={text}")
+
+
+@needs_mosquitto
+def test_messages_of_dead_and_other_detectors_evict_no_unreadable_one(site, tmp_path, monkeypatch):
+    monkeypatch.setattr(mqtt_unreadable, "MAX_MESSAGE_COUNT", 3)
+    monkeypatch.setattr(mqtt_unreadable, "MAX_MISSING_S", 0)
+    rows = [{"id": "a", "t": START, "n": 1}, {"id": "a", "t": "never", "n": 1}]
+    for minute in range(1, 5):
+        rows += [{"id": x, "t": START + 60 * minute, "n": n} for x, n in (("x", 1), ("b", None))]
+    with run_broker(tmp_path) as broker:
+        site.start_source(create_mapping(), mqtt=broker.url)
+        site.run_poll()
+        for row in rows:
+            broker.publish_messages(json.dumps({"rows": [row]}))
+            site.run_polls(lambda poll: poll.is_acknowledged)
+    documents = site.service.read_saved_source("feed").documents
+    kept = [json.loads(x)["rows"][0] for name, x in sorted(documents.items()) if "unread" in name]
+    assert kept == [rows[1], rows[-3], rows[-1]]

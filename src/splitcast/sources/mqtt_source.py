@@ -248,7 +248,10 @@ class MqttPuller:
         if group.wait:
             self._held.hold_document(poll, group.wait, last.payload)
         else:
-            self._unreadable.observe_messages(poll, group.messages)
+            unreadable = set(group.unreadable)
+            self._unreadable.observe_messages(
+                poll, [message for message in group.messages if message not in unreadable]
+            )
         for message in group.unreadable:
             self._unreadable.save_message(poll, message)
         # No held or retained message may replace a value that a later message has repeated.

@@ -12,7 +12,7 @@ from splitcast.sources.mqtt_records import Message
 from splitcast.sources.polls import Poll, SourceError
 from splitcast.storage.readings.pulled import UNORDERED
 
-NAME_PREFIX = "unreadable/"
+NAME_PREFIX, UNMATCHED_MARK = "unreadable/", "/unmatched"
 MAX_MESSAGE_COUNT, MAX_MESSAGE_BYTES, MAX_TOTAL_BYTES = 10_000, 8_000_000, 32_000_000
 RETRY_MESSAGE_COUNT = 20  # between two batches of live messages
 # Without an accepted row for this long, messages that seem to be of others may be misread too.
@@ -30,8 +30,10 @@ class UnreadableMessages:
         self._byte_count = sum(self._sizes.values())
         self._due = deque((x, documents[x]) for x in names if not x.endswith(self._digest))
         self._acceptance_time = -math.inf  # monotonic
-        self._unmatched, self._unmatched_bytes = deque[Message](), 0  # since then
-        self._has_missing = False  # in any of those
+        # The messages since then, by whether they name a detector of this site
+        self._pending = {False: deque[Message](), True: deque[Message]()}
+        self._pending_bytes = 0
+        self._unmatched_names = {x: None for x in names if UNMATCHED_MARK in x}  # oldest first
 
     def has_due_message(self) -> bool:
         return bool(self._due)
@@ -39,37 +41,37 @@ class UnreadableMessages:
     def observe_messages(self, poll: Poll, messages: list[Message]) -> None:
         """`poll` has their results. Most without an accepted row are of dead or other detectors."""
         if any(result.accepted_count for result in poll.results):
-            self._acceptance_time, self._unmatched_bytes = time.monotonic(), 0
-            self._unmatched.clear()
-            self._has_missing = False
+            self._acceptance_time, self._pending_bytes = time.monotonic(), 0
+            for pending in self._pending.values():
+                pending.clear()
             return
-        self._unmatched += (message for message in messages if message.payload)
-        self._unmatched_bytes += sum(len(message.payload) for message in messages)
-        self._has_missing |= any("missing" in result.rejection_counts for result in poll.results)
-        max_silence_s = MAX_MISSING_S if self._has_missing else MAX_SILENCE_S
-        is_silent = time.monotonic() > self._acceptance_time + max_silence_s
-        while self._unmatched and (
-            is_silent
-            or len(self._unmatched) > MAX_MESSAGE_COUNT
-            or self._unmatched_bytes > MAX_TOTAL_BYTES
-        ):
-            self._unmatched_bytes -= len((message := self._unmatched.popleft()).payload)
-            if is_silent:
-                self.save_message(poll, message)
-        self._has_missing &= bool(self._unmatched)
+        has_missing = any("missing" in result.rejection_counts for result in poll.results)
+        self._pending[has_missing] += (message for message in messages if message.payload)
+        self._pending_bytes += sum(len(message.payload) for message in messages)
+        for is_own, pending in self._pending.items():
+            max_silence_s = MAX_MISSING_S if is_own else MAX_SILENCE_S
+            is_silent = time.monotonic() > self._acceptance_time + max_silence_s
+            while pending and (
+                is_silent
+                or len(pending) > MAX_MESSAGE_COUNT
+                or self._pending_bytes > MAX_TOTAL_BYTES
+            ):
+                self._pending_bytes -= len((message := pending.popleft()).payload)
+                if is_silent:
+                    self.save_message(poll, message, is_unmatched=True)
 
-    def save_message(self, poll: Poll, message: Message) -> None:
-        source_time = max(message.source_time, 0)
-        name = f"{NAME_PREFIX}{source_time:020}/{message.compute_digest()}/{self._digest}"
+    def save_message(self, poll: Poll, message: Message, is_unmatched: bool = False) -> None:
+        """One that `is_unmatched` was readable, and gives way first."""
+        name = f"{NAME_PREFIX}{max(message.source_time, 0):020}/{message.compute_digest()}"
+        name += f"{UNMATCHED_MARK * is_unmatched}/{self._digest}"
         if len(message.payload) > MAX_MESSAGE_BYTES or name in self._sizes:
             return
-        while (
-            len(self._sizes) >= MAX_MESSAGE_COUNT
-            or self._byte_count + len(message.payload) > MAX_TOTAL_BYTES
-        ):
-            self._delete_message(poll, next(iter(self._sizes)))
         poll.documents[name], self._sizes[name] = message.payload, len(message.payload)
         self._byte_count += len(message.payload)
+        if is_unmatched:
+            self._unmatched_names[name] = None
+        while len(self._sizes) > MAX_MESSAGE_COUNT or self._byte_count > MAX_TOTAL_BYTES:
+            self._delete_message(poll, next(iter(self._unmatched_names or self._sizes)))
 
     def iterate_retries(self) -> Iterator[Poll]:
         """Yield polls for some that were read with other options, the newest first."""
@@ -85,5 +87,6 @@ class UnreadableMessages:
 
     def _delete_message(self, poll: Poll, name: str) -> None:
         self._byte_count -= self._sizes.pop(name, 0)
+        self._unmatched_names.pop(name, None)
         poll.documents.pop(name, None)
         poll.deleted_names.append(name)
