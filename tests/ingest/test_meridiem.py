@@ -28,6 +28,24 @@ def test_meridiem_column_is_a_part_of_the_time(header, row):
     assert read_flows(" / ".join([header, *(row.format(*item) for item in ROWS)])) == EXPECTED
 
 
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "@ 5:00,,a,2",
+        "@ 5:00,0,a,2 / @ 17:00,1,a,4",
+        "@T00:00:00-05:00,x,a,2",
+        "@T04:00-01:00,x,a,2",
+    ],
+)
+def test_times_of_24_hours_need_no_value_under_the_label(rows):
+    assert read_flows(f"time,AM/PM,id,flow / {rows}")[-180, "a"] == 2
+
+
+def test_time_of_12_hours_needs_a_value_under_the_label():
+    parsed = parse_table("time,AM/PM,id,flow / @ 4:00,PM,a,1 / @ 5:00,,a,4", source_interval="900")
+    assert parsed.rejection_counts == {"invalid_timestamp": 1}
+
+
 def test_single_letters_are_read_under_the_label():
     rows = (f"@ {clock},{cell[0]},a,{flow}" for clock, cell, flow in ROWS)
     assert read_flows(" / ".join(["time,AM/PM,id,flow", *rows])) == EXPECTED
@@ -42,7 +60,6 @@ def test_meridiem_that_agrees_with_the_time_changes_nothing(label, time):
 @pytest.mark.parametrize(
     "text",
     [
-        "time,AM/PM,id,flow / @ 5:00,,a,4",
         "time,AM/PM,id,flow / @ 5:00,nachm.,a,4",
         "time,Peak,id,flow / @ 5:00,PM,a,4",
         "date,time,AM/PM,id,flow / @,5:00-5:15,PM,a,4",

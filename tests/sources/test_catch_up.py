@@ -1,6 +1,7 @@
 """A feed with history fills any gap, in pieces, while its live readings are stored."""
 
 import json
+import random
 from itertools import count
 
 import pytest
@@ -322,6 +323,16 @@ def test_gap_closes_at_a_feed_that_refuses_a_range_without_records(site, wall_cl
     assert missing_count == 2 * 180
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="QY7: two refusals end the windows of a catch-up"
+)
+def test_gap_beyond_a_refused_range_is_filled_at_a_feed_with_a_limit(site, wall_clock):
+    def select_rows(rows):
+        return [row for row in rows if not 8 * 3600 <= row[0] - START < 24 * 3600][-500:] or 404
+
+    assert fill_limited_gap(site, wall_clock, select_rows, overlap=300)[1] == 2 * 16 * 60
+
+
 @pytest.mark.parametrize("share", [1.0, 0.8])
 def test_doubtful_replies_leave_the_window_at_half_of_the_overlap(share):
     length = WindowLength(3600, 60)
@@ -330,3 +341,45 @@ def test_doubtful_replies_leave_the_window_at_half_of_the_overlap(share):
     for _ in range(9):
         length.observe_doubt(length.seconds, is_quick=False, is_tie=True, share=share)
     assert length.seconds == 1800
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_catch_up_ends_and_is_complete_at_any_feed(site, wall_clock, seed):
+    """A feed may be late, have a hole, send whole days or limit its rows, and fails twice."""
+
+    def answer_request(request):
+        since, until = map(int, get_query(request).values())
+        if failures:
+            return failures.pop()
+        if kind == "days":
+            since, until = since // 86400 * 86400, (until // 86400 + 1) * 86400
+        rows = [(x, key) for key in "ab" for x in list_times() if since <= x < until]
+        rows = (rows[::-1] if seed % 2 else rows)[: 300 if kind == "limit" else None]
+        if kind == "404" and not rows:
+            return format_reply(status=404)
+        return format_reply("t,id,n\n" + "".join(f"{x},{key},1\n" for x, key in rows))
+
+    def list_times():
+        times = range(START - 7200, wall_clock.now - delay_s, 60)
+        return [x for x in times if not START + 600 <= x < START + 600 + hole_s]
+
+    generator, kind = random.Random(seed), ("plain", "days", "limit", "404")[seed % 4]
+    delay_s, hole_s = generator.choice([0, 600, 1800]), generator.choice([0, 1800, 9000])
+    mapping = create_mapping(format="csv", records=generator.choice(["@", "[@] | [?id]"]))
+    wall_clock.now, failures = START, []
+    with run_feed_server(answer_request) as feed:
+        url = feed.url + "/?since={{since:unix}}&until={{now:unix}}"
+        site.start_source(mapping, url=url)
+        site.run_poll()
+        wall_clock.now += generator.choice([300, 1200, 7200, 36_000])
+        wall_clock.now += (hole_s + delay_s + 600) * (kind == "404")  # until live polls succeed
+        failures += [format_reply(status=503)] * generator.choice([0, 2])
+        if generator.random() < 0.5:
+            site.start_source(mapping, url=url)
+        for _ in range(3):
+            site.run_polls(lambda poll: poll.is_whole_feed)
+        while site.service.read_saved_source("feed").state.progress.gaps:
+            site.run_poll()
+            assert len(feed.requests) < (100 if kind == "limit" else 40)
+    expected = {((x - START) // 60, key) for x in list_times() for key in "ab" if x >= START - 3600}
+    assert not expected - site.get_flows().keys()

@@ -133,7 +133,9 @@ class CatchUp:
 
     def _report_loss(self, start: int, end: int) -> None:
         span = f"between {format_timestamp(start)} and {format_timestamp(end)}"
-        message = f"the feed's reply lacks the readings {span}; if it limits its rows, use pages"
+        message = (
+            f"the feed has sent no readings {span}; if it has some and limits its rows, use pages"
+        )
         error = SourceError("source_dropped", message + " or {{now}}")
         self._loss = time.monotonic() + DROP_REPORT_DURATION_S, error
 
@@ -159,6 +161,7 @@ class CatchUp:
                 is_quick = piece_count == 1 and time.monotonic() - start_time < PIECE_DURATION_S
                 last = self._observe_reply(request, rows, fetcher.request_count > 1, is_quick)
                 ends = [] if last else self._list_missing_ends(start, end, rows, is_bounded)
+                self._row_limit.add_ends(ends * is_bounded)
             self._error, self._retry_delay_s = None, MIN_RETRY_DELAY_S
         except SourceError as error:
             self._observe_failure(error, request)
@@ -209,12 +212,12 @@ class CatchUp:
         self._refusal_count = 0
         # A shorter range would not help if the feed does not keep to this one.
         excess_s = max(since - rows.oldest, rows.newest - end, 2 * self._interval_s)
-        is_doubtful &= end - start > excess_s or not is_half
+        first = start if is_half else since
+        is_doubtful &= end - first > excess_s
         if is_doubtful and not is_half:
             self._length.observe_doubt(end - start, is_quick, is_tie, limit.share)
         elif not is_half:
             self._length.observe_success(is_quick)
-        first = start if is_half else since
         ends = self._list_missing_ends(start, end, rows, True)
         return limit.divide_window(first, end, rows.record_count, ends) if is_doubtful else []
 

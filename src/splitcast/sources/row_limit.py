@@ -51,6 +51,11 @@ class RowLimit:
         self._halves |= dict.fromkeys(halves, (count, ends))
         return halves
 
+    def add_ends(self, ends: list[Window]) -> list[Window]:
+        """Request them like halves. With the overlap, each could cause its own reply again."""
+        self._halves |= {window: (0, []) for window in ends}
+        return ends
+
     def is_half(self, window: Window) -> bool:
         return window in self._halves
 
@@ -59,7 +64,8 @@ class RowLimit:
         remaining: dict[Window, None] = {}
         for window in windows:
             count, ends = self._halves.get(window, (0, []))
-            remaining |= dict.fromkeys(ends if count and not self._is_doubtful(count) else [window])
+            is_whole = count and not self._is_doubtful(count)
+            remaining |= dict.fromkeys(self.add_ends(ends) if is_whole else [window])
         self._halves = {x: self._halves[x] for x in remaining if x in self._halves}
         return tuple(remaining)
 

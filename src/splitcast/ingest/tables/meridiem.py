@@ -10,7 +10,9 @@ LETTER_PATTERN = re.compile(r"(?i)([ap])")  # counts only under a label such as 
 NAME_PATTERN = re.compile(r"(?i)|a\.?\s?m[\W_]*(or[\W_])?p\.?\s?m\.?|meridi[ae][mn]")
 HOUR_PATTERN = re.compile(r"(?<![\d:])(\d\d?):\d\d|^(\d\d?)(?:[.h]?\d\d)?$")
 PLAIN_CLOCK_PATTERN = re.compile(r"([^:]* )?\d\d?:\d\d(:\d\d)?")
-COMPLETE_CLOCK_PATTERN = re.compile(r"(?i).*([ap]m|\dz|\+\d\d:?\d\d)")
+COMPLETE_CLOCK_PATTERN = re.compile(
+    r"(?i).*([ap]m|\dz|\+\d\d:?\d\d|:\d\d:[\d.]+-\d\d:?\d\d|t[\d:]+-\d\d:?\d\d)"
+)
 MISMATCH_MESSAGE = (
     "AM or PM in another column is unclear for this time; write it in the time's own cell, or set "
     f"{format_option('ignore_columns')} if the time has 24 hours"
@@ -39,6 +41,13 @@ def is_meridiem_name(label: str) -> bool:
 
 def has_meridiem_label(label: str) -> bool:
     return bool(label) and is_meridiem_name(label)
+
+
+def may_have_12_hours(header: Header, time_index: int, index: int) -> bool:
+    """Return whether the first rows leave open that the times need the column `index`."""
+    matches = (HOUR_PATTERN.search(row[time_index][:100]) for row in header.rows)
+    hours = {int(match[1] or match[2]) for match in matches if match}
+    return hours <= set(range(1, 13)) and any(row[index] for row in header.rows)
 
 
 def changes_hour(clock: str, cell: str, is_labeled: bool) -> bool:

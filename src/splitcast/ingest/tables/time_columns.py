@@ -21,6 +21,7 @@ from splitcast.ingest.tables.meridiem import (
     find_meridiem_columns,
     has_meridiem_label,
     is_meridiem_name,
+    may_have_12_hours,
 )
 from splitcast.region.table import MISSING_TEXTS, normalize_column_name
 
@@ -54,7 +55,7 @@ class TimeColumns:
     is_period_unit_assumed: bool = False  # chosen so that the period equals the interval
     zone: int | None = None
     is_start_time: bool = False  # as the label states
-    # The columns with AM or PM, and whether their label says so
+    # The columns with AM or PM, and whether each row needs a value there
     meridiems: dict[int, bool] = field(default_factory=dict)
     applies_meridiem: bool = False  # otherwise a row whose time it would change is rejected
 
@@ -135,7 +136,11 @@ def find_time_columns(header: Header) -> TimeColumns:
     if columns.end is None and not columns.is_end_time:
         columns.end = _find_end_column(header, columns)
     meridiems = find_meridiem_columns(header, columns.list_columns())
-    columns.meridiems = {index: has_meridiem_label(header.cells[index]) for index in meridiems}
+    columns.meridiems = {
+        index: has_meridiem_label(header.cells[index])
+        and may_have_12_hours(header, columns.times[0], index)
+        for index in meridiems
+    }
     if len(meridiems) == 1 and columns.end is None:
         columns.applies_meridiem = is_meridiem_name(header.cells[meridiems[0]])
     header.exclude_columns(columns.list_columns())
