@@ -17,6 +17,7 @@ On PEMS04 they fell only from 29,658 to 28,115: most of its groups are a site's 
 **Open.** Until the first workday ends, if all 3 are unusual, and without counting detectors nearby, the readings are those of a closure. A daily dropout of adjacent loops is learned as a nightly closure.
 
 **Failed attempts.** The nearby detectors were first compared with the site's median change, which refuted a real closure that had reduced the whole site.
+Comparing all hours refuted one on a site's second day, whose typical values already had its detour (found by the tester `verdicts`, a model). Only hours at which the road usually has traffic count now.
 
 We had assumed that the closed zeros raise the error at the working detectors, which is 2.9% above that with silent loops on PEMS08. Hiding them from the model after 6 hours,
 or always, changed nothing: the MAE was 13.426 before, and 13.427 and 13.428 with that ([patch](../experiments/wrong_forecasts/hide_long_closures.patch)).

@@ -3,6 +3,8 @@
 from datetime import UTC, datetime
 from itertools import combinations
 
+import pytest
+
 from splitcast.history.history import History
 from splitcast.region.manifest import Link
 from splitcast.settings.annotations import Annotation
@@ -51,3 +53,12 @@ def test_closure_that_outlasts_its_declaration_stays_closed():
     closure = Annotation(id="", kind="closure", detectors=corridor.ids[4:7], start=start, end=end)
     corridor.history.set_annotations([closure])
     assert corridor.advance_to(corridor.end).get("closed") == ["d4", "d5", "d6"]
+
+
+@pytest.mark.parametrize(("detour_factor", "flag"), [(1.4, "closed"), (1, "stuck")])
+def test_closure_on_a_second_day_is_compared_with_the_hours_before_it(detour_factor, flag):
+    start = MONDAY + DAY_S + 10 * HOUR_S
+    corridor = Corridor(start + 2 * DAY_S)
+    corridor.set_failure("zero", slice(4, 7), start)
+    corridor.scale_traffic(detour_factor, start, columns=3)
+    assert corridor.advance_to(corridor.end).get(flag) == ["d4", "d5", "d6"]

@@ -8,6 +8,7 @@ import numpy as np
 
 from splitcast.history.ring import Ring
 from splitcast.history.screening.levels import DROP_QUANTILE
+from splitcast.history.screening.reference import Reference
 from splitcast.region.manifest import Link
 from splitcast.schema.arrays import Booleans, Floats, Integers, compute_quantiles, replace_nan
 from splitcast.schema.time_grid import HOUR_S
@@ -112,20 +113,20 @@ def find_closures(traffic: Traffic, nearby: Integers) -> Booleans:
 
 
 def find_refuted_closures(
-    is_closed: Booleans, means: Floats, typical: Floats, may_be_detour: Booleans, nearby: Integers
+    is_closed: Booleans,
+    means: Floats,
+    reference: Reference,
+    may_be_detour: Booleans,
+    nearby: Integers,
 ) -> Booleans:
     """Return [D]: the detectors of is_closed [D] whose closure has diverted no traffic for a day.
 
-    means and typical are that day's flows [hour, D]. No detector of such a closure has counted a
-    vehicle, and all counting ones near it are at their usual level. A detector of may_be_detour
-    [D] has had traffic that means omits.
+    means are that day's flows [hour, D]. No detector of such a closure has counted a vehicle, and
+    all counting ones near it are at their usual level. A detector of may_be_detour [D] has had
+    traffic that means omits.
     """
-    is_known = (means >= 0) & (typical >= 0)
-    totals, expected = (item.sum(axis=0, where=is_known) for item in (means, typical))
-    is_counting = ~is_closed & (((totals > 0) & (expected > 0)) | may_be_detour)
-    is_usual = np.maximum(totals, expected) < MAX_USUAL_FACTOR * np.minimum(totals, expected)
-    is_usual &= ~may_be_detour
-    is_refuted = np.zeros_like(is_closed)
+    is_known = (means >= 0) & (reference.typical >= 0)
+    has_counted, is_refuted = np.asarray((means > 0).any(axis=0)), np.zeros_like(is_closed)
     remaining = set(np.flatnonzero(is_closed).tolist())
     while remaining:
         members = [remaining.pop()]
@@ -133,9 +134,16 @@ def find_refuted_closures(
             added = remaining.intersection(nearby[column].tolist())
             remaining -= added
             members += added
+        # At the other hours, the reference of a new site may already include the closure.
+        was_open = (is_known & (reference.low > 0))[:, members].any(axis=1, keepdims=True)
+        totals, expected = (
+            item.sum(axis=0, where=is_known & was_open) for item in (means, reference.typical)
+        )
+        is_counting = ~is_closed & (((totals > 0) & (expected > 0)) | may_be_detour)
+        is_usual = np.maximum(totals, expected) < MAX_USUAL_FACTOR * np.minimum(totals, expected)
         others = np.intersect1d(nearby[members], np.flatnonzero(is_counting))
-        is_open = len(others) >= MIN_USUAL_COUNT and is_usual[others].all()
-        is_refuted[members] = is_open and expected[members].any() and not totals[members].any()
+        is_open = len(others) >= MIN_USUAL_COUNT and (is_usual & ~may_be_detour)[others].all()
+        is_refuted[members] = is_open and not has_counted[members].any()
     return is_refuted
 
 

@@ -470,7 +470,7 @@ class Screener:
         may_be_detour = np.asarray(mark_periods(self.periods, "event", rows, self._width).any(0))
         may_be_detour |= ((summary.is_excessive > 0) | (summary.rejected > 0)).any(axis=0)
         is_refuted &= find_refuted_closures(
-            is_closed, summary.mean, state.reference.typical, may_be_detour, self.nearby
+            is_closed, summary.mean, state.reference, may_be_detour, self.nearby
         )
         closed_times = np.where(is_refuted, state.stop_times, state.faults.closed_times)
         return replace(state, faults=state.faults._replace(closed_times=closed_times))
