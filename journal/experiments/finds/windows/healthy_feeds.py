@@ -1,0 +1,113 @@
+"""A {{since}} source at a feed that has no limit of rows or ranges. Arguments select cases."""
+
+import json
+import time
+from urllib.parse import parse_qsl, urlsplit
+
+from support import base, pulls, run_selected_cases
+
+HOUR_S = 3600
+
+
+class Feed:
+    """Has a record per minute and detector, from `start` until its clock, except in `hole`."""
+
+    def __init__(self, region, start):
+        self.start, self.offset_s, self.hole = start, 0, range(0)
+        self.empty_status, self.failure_count, self.delay_s = 200, 0, 0
+        self.requests = []  # the range in minutes, and the status
+        self.url = region.start_http_server(lambda handler: self.answer_request(handler))
+
+    def list_flows(self, start=0, end=2**40):
+        times = range(self.start, int(min(end, time.time() + self.offset_s - 60)), 60)
+        times = [t for t in times if t >= start and t not in self.hole]
+        return {(t, d): t // 60 % 50 for t in times for d in "abc"}
+
+    def answer_request(self, handler):
+        query = {name: int(text) for name, text in parse_qsl(urlsplit(handler.path).query)}
+        flows = self.list_flows(query["from"], query["to"])
+        status = 503 if self.failure_count > 0 else 200 if flows else self.empty_status
+        self.failure_count -= 1
+        self.requests.append(((query["to"] - query["from"]) // 60, status))
+        time.sleep(self.delay_s)
+        rows = [{"id": d, "time": t, "count": x, "valid": True} for (t, d), x in flows.items()]
+        base.send_response(handler, json.dumps({"rows": rows}), status)
+
+
+def start_site(region, feed, age_s, **keys):
+    """Start it `age_s` in the past. The returned function sets that age for it and the feed."""
+
+    def set_age(value_s):
+        feed.offset_s = offsets[0] = -value_s
+
+    offsets, variables = pulls.create_clock(region)
+    path = region.write_file("m.toml", base.format_mapping("json", records="rows", **keys))
+    site, url = region.create_site(), feed.url + "/?from={{since:unix}}&to={{now:unix}}"
+    site.save_source("feed", "--url", url, "--every", 5, "--mapping", path)
+    set_age(age_s)
+    site.start_and_wait(**variables)
+    base.wait_until(site.export_flows, 60, "the first poll is not stored", 1)
+    return site, set_age
+
+
+def fail_until(feed, set_age, age_s):
+    """The feed answers 503 until the clocks have `age_s`."""
+    feed.failure_count = 1000
+    set_age(age_s)
+    count = len(feed.requests)
+    base.wait_until(lambda: len(feed.requests) >= count + 2, 30, "the site does not poll")
+    feed.failure_count, feed.requests = 0, []
+
+
+def check_empty_range(region):
+    """QY1: the feed answers 404 for a range without records, in the control 200.
+
+    It is down for 6 hours, and has no records for 3 of them.
+    """
+    feed = Feed(region, base.get_past_time(6 * HOUR_S + 1800))
+    feed.empty_status = 200 if base.IS_CONTROL else 404
+    feed.hole = range(feed.start + HOUR_S, feed.start + 4 * HOUR_S + 1800)
+    site, set_age = start_site(region, feed, 6 * HOUR_S)
+    fail_until(feed, set_age, 0)
+    flows = feed.list_flows()
+    time.sleep(60)
+    problems = site.list_problems("source")
+    return problems, (
+        f"{pulls.count_missing(site, flows)} readings are missing; {len(feed.requests)} requests "
+        f"in 60 s, the last with these minutes and statuses: {feed.requests[-14:]}; {problems}"
+    )
+
+
+def check_long_outage(region, delay_s, **keys):
+    feed = Feed(region, base.get_past_time(15 * HOUR_S))
+    feed.delay_s = delay_s
+    site, set_age = start_site(region, feed, 12 * HOUR_S + 480, **keys)
+    for age_s in [] if base.IS_CONTROL else [12 * HOUR_S + 180, 12 * HOUR_S]:
+        fail_until(feed, set_age, age_s)
+        time.sleep(12)
+    fail_until(feed, set_age, 0)
+    flows = feed.list_flows(time.time() - 12 * HOUR_S)
+    base.wait_until(lambda: not pulls.count_missing(site, flows), 45, period_s=3)
+    count, minutes = pulls.count_missing(site, flows), [x[0] for x in feed.requests]
+    return count or len(minutes) > 100, (
+        f"{count} of {len(flows)} readings are missing; {len(minutes)} requests, with these "
+        f"ranges in minutes: {minutes[:40]}; {site.list_problems('source')}"
+    )
+
+
+def check_slow_feed(region):
+    """QY2: outages of 5 and 3 minutes precede one of 12 hours, except in the control."""
+    return check_long_outage(region, 1.1)
+
+
+def check_filtered_feed(region):
+    """QY2: the same, with quick replies and a `where` that omits nothing."""
+    return check_long_outage(region, 0, where="valid")
+
+
+def check_quick_feed(region):
+    """QY2: the same, with quick replies and without a filter."""
+    return check_long_outage(region, 0)
+
+
+run_selected_cases(check_empty_range, check_slow_feed, check_filtered_feed, check_quick_feed)
