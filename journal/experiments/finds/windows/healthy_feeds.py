@@ -6,7 +6,7 @@ from urllib.parse import parse_qsl, urlsplit
 
 from support import base, pulls, run_selected_cases
 
-HOUR_S = 3600
+HOUR_S, DAY_S = 3600, 86_400
 
 
 class Feed:
@@ -15,17 +15,20 @@ class Feed:
     def __init__(self, region, start):
         self.start, self.offset_s, self.hole = start, 0, range(0)
         self.empty_status, self.failure_count, self.delay_s = 200, 0, 0
+        self.lag_s = 60  # of its newest record
+        self.grid_s = 1  # to which it extends each range
         self.requests = []  # the range in minutes, and the status
         self.url = region.start_http_server(lambda handler: self.answer_request(handler))
 
     def list_flows(self, start=0, end=2**40):
-        times = range(self.start, int(min(end, time.time() + self.offset_s - 60)), 60)
+        times = range(self.start, int(min(end, time.time() + self.offset_s - self.lag_s)), 60)
         times = [t for t in times if t >= start and t not in self.hole]
         return {(t, d): t // 60 % 50 for t in times for d in "abc"}
 
     def answer_request(self, handler):
         query = {name: int(text) for name, text in parse_qsl(urlsplit(handler.path).query)}
-        flows = self.list_flows(query["from"], query["to"])
+        start, end = (query[name] // self.grid_s * self.grid_s for name in ("from", "to"))
+        flows = self.list_flows(start, end + self.grid_s)
         status = 503 if self.failure_count > 0 else 200 if flows else self.empty_status
         self.failure_count -= 1
         self.requests.append(((query["to"] - query["from"]) // 60, status))
@@ -34,14 +37,14 @@ class Feed:
         base.send_response(handler, json.dumps({"rows": rows}), status)
 
 
-def start_site(region, feed, age_s, **keys):
+def start_site(region, feed, age_s, records="rows"):
     """Start it `age_s` in the past. The returned function sets that age for it and the feed."""
 
     def set_age(value_s):
         feed.offset_s = offsets[0] = -value_s
 
     offsets, variables = pulls.create_clock(region)
-    path = region.write_file("m.toml", base.format_mapping("json", records="rows", **keys))
+    path = region.write_file("m.toml", base.format_mapping("json", records=records))
     site, url = region.create_site(), feed.url + "/?from={{since:unix}}&to={{now:unix}}"
     site.save_source("feed", "--url", url, "--every", 5, "--mapping", path)
     set_age(age_s)
@@ -78,10 +81,14 @@ def check_empty_range(region):
     )
 
 
-def check_long_outage(region, delay_s, **keys):
+def check_slow_feed(region):
+    """QY2: replies take 1.1 s. Outages of 5 and 3 minutes precede one of 12 hours.
+
+    The control has only the last.
+    """
     feed = Feed(region, base.get_past_time(15 * HOUR_S))
-    feed.delay_s = delay_s
-    site, set_age = start_site(region, feed, 12 * HOUR_S + 480, **keys)
+    feed.delay_s = 1.1
+    site, set_age = start_site(region, feed, 12 * HOUR_S + 480)
     for age_s in [] if base.IS_CONTROL else [12 * HOUR_S + 180, 12 * HOUR_S]:
         fail_until(feed, set_age, age_s)
         time.sleep(12)
@@ -95,19 +102,57 @@ def check_long_outage(region, delay_s, **keys):
     )
 
 
-def check_slow_feed(region):
-    """QY2: outages of 5 and 3 minutes precede one of 12 hours, except in the control."""
-    return check_long_outage(region, 1.1)
+def count_requests(site, feed):
+    time.sleep(20)
+    minutes, problems = [x[0] for x in feed.requests], site.list_problems("source")
+    return len(minutes) > 30, f"{len(minutes)} requests in 20 s: {minutes[-20:]}; {problems}"
 
 
-def check_filtered_feed(region):
-    """QY2: the same, with quick replies and a `where` that omits nothing."""
-    return check_long_outage(region, 0, where="valid")
+def check_short_outage(region, feed):
+    site, set_age = start_site(region, feed, 0)
+    if not base.IS_CONTROL:
+        fail_until(feed, set_age, 0)
+    return count_requests(site, feed)
 
 
-def check_quick_feed(region):
-    """QY2: the same, with quick replies and without a filter."""
-    return check_long_outage(region, 0)
+def check_late_feed(region):
+    """QY5: the feed is 10 minutes late. Two polls fail, in the control none."""
+    feed = Feed(region, base.get_past_time(3 * HOUR_S))
+    feed.lag_s = 600
+    return check_short_outage(region, feed)
 
 
-run_selected_cases(check_empty_range, check_slow_feed, check_filtered_feed, check_quick_feed)
+def check_stalled_feed(region):
+    """QY5: the feed has had no new record for 10 minutes. Two polls fail, in the control none."""
+    feed = Feed(region, base.get_past_time(3 * HOUR_S))
+    feed.hole = range(base.get_past_time(600), 2**40)
+    return check_short_outage(region, feed)
+
+
+def check_restart(region):
+    """QY5: the site is down for 5 minutes, and the feed is 10 late. The control has no filter."""
+    feed = Feed(region, base.get_past_time(3 * HOUR_S))
+    feed.lag_s = 900
+    site, _ = start_site(region, feed, 0, "rows" if base.IS_CONTROL else "rows[?valid]")
+    site.kill_process()
+    feed.lag_s, feed.requests = 600, []
+    site.start_and_wait()
+    return count_requests(site, feed)
+
+
+def check_whole_days(region):
+    """QY4: the feed sends whole days, as for {{since:%Y-%m-%d}}, and in the control exact ranges.
+
+    It is down from 17:00 to 23:00.
+    """
+    age_s = int(time.time()) % DAY_S + HOUR_S
+    feed = Feed(region, base.get_past_time(3 * DAY_S))
+    feed.grid_s = 1 if base.IS_CONTROL else DAY_S
+    site, set_age = start_site(region, feed, age_s + 6 * HOUR_S)
+    fail_until(feed, set_age, age_s)
+    time.sleep(40)
+    minutes, problems = [x[0] for x in feed.requests], site.list_problems("source")
+    return len(minutes) > 40, f"{len(minutes)} requests in 40 s: {minutes[:40]}; {problems}"
+
+
+run_selected_cases(check_empty_range, check_slow_feed, check_whole_days, check_late_feed, check_stalled_feed, check_restart)
