@@ -1,4 +1,4 @@
-"""A {{since}} source at a feed that has no limit of rows or ranges. Arguments select cases."""
+"""A {{since}} source at a feed that sends correct readings. Arguments select cases."""
 
 import json
 import time
@@ -15,6 +15,7 @@ class Feed:
     def __init__(self, region, start):
         self.start, self.offset_s, self.hole = start, 0, range(0)
         self.empty_status, self.failure_count, self.delay_s = 200, 0, 0
+        self.max_row_count = None  # it sends the newest
         self.lag_s = 60  # of its newest record
         self.grid_s = 1  # to which it extends each range
         self.requests = []  # the range in minutes, and the status
@@ -34,7 +35,7 @@ class Feed:
         self.requests.append(((query["to"] - query["from"]) // 60, status))
         time.sleep(self.delay_s)
         rows = [{"id": d, "time": t, "count": x, "valid": True} for (t, d), x in flows.items()]
-        base.send_response(handler, json.dumps({"rows": rows}), status)
+        base.send_response(handler, json.dumps({"rows": rows[::-1][: self.max_row_count]}), status)
 
 
 def start_site(region, feed, age_s, records="rows"):
@@ -78,6 +79,22 @@ def check_empty_range(region):
     return problems, (
         f"{pulls.count_missing(site, flows)} readings are missing; {len(feed.requests)} requests "
         f"in 60 s, the last with these minutes and statuses: {feed.requests[-14:]}; {problems}"
+    )
+
+
+def check_limited_feed(region):
+    """QY7: as QY1, but the feed sends at most 1,000 records, and is down for 20 hours."""
+    feed = Feed(region, base.get_past_time(21 * HOUR_S))
+    feed.empty_status, feed.max_row_count = 200 if base.IS_CONTROL else 404, 1000
+    feed.hole = range(feed.start + 14 * HOUR_S, feed.start + 20 * HOUR_S)
+    site, set_age = start_site(region, feed, 20 * HOUR_S)
+    fail_until(feed, set_age, 0)
+    flows = feed.list_flows(feed.start + HOUR_S)
+    base.wait_until(lambda: not pulls.count_missing(site, flows), 50, period_s=3)
+    count = pulls.count_missing(site, flows)
+    return count, (
+        f"{count} of {len(flows)} readings are missing; {feed.requests[:25]}; "
+        f"{site.list_problems('source')}"
     )
 
 
@@ -155,4 +172,4 @@ def check_whole_days(region):
     return len(minutes) > 40, f"{len(minutes)} requests in 40 s: {minutes[:40]}; {problems}"
 
 
-run_selected_cases(check_empty_range, check_slow_feed, check_whole_days, check_late_feed, check_stalled_feed, check_restart)
+run_selected_cases(check_empty_range, check_slow_feed, check_whole_days, check_late_feed, check_stalled_feed, check_restart, check_limited_feed)
