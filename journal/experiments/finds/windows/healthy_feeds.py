@@ -66,11 +66,11 @@ def fail_until(feed, set_age, age_s):
 def check_empty_range(region):
     """QY1: the feed answers 404 for a range without records, in the control 200.
 
-    It is down for 6 hours, and has no records for 3 of them.
+    It is down for 6 hours, and has no records for 5 of them.
     """
     feed = Feed(region, base.get_past_time(6 * HOUR_S + 1800))
     feed.empty_status = 200 if base.IS_CONTROL else 404
-    feed.hole = range(feed.start + HOUR_S, feed.start + 4 * HOUR_S + 1800)
+    feed.hole = range(feed.start + HOUR_S, feed.start + 6 * HOUR_S)
     site, set_age = start_site(region, feed, 6 * HOUR_S)
     fail_until(feed, set_age, 0)
     flows = feed.list_flows()
@@ -83,11 +83,11 @@ def check_empty_range(region):
 
 
 def check_limited_feed(region):
-    """QY7: as QY1, but the feed sends at most 1,000 records, and is down for 20 hours."""
-    feed = Feed(region, base.get_past_time(21 * HOUR_S))
+    """QY7: as QY1, but the feed sends at most 1,000 records, and is down for 30 hours."""
+    feed = Feed(region, base.get_past_time(31 * HOUR_S))
     feed.empty_status, feed.max_row_count = 200 if base.IS_CONTROL else 404, 1000
-    feed.hole = range(feed.start + 14 * HOUR_S, feed.start + 20 * HOUR_S)
-    site, set_age = start_site(region, feed, 20 * HOUR_S)
+    feed.hole = range(feed.start + 14 * HOUR_S, feed.start + 30 * HOUR_S + 1800)
+    site, set_age = start_site(region, feed, 30 * HOUR_S)
     fail_until(feed, set_age, 0)
     flows = feed.list_flows(feed.start + HOUR_S)
     base.wait_until(lambda: not pulls.count_missing(site, flows), 50, period_s=3)
@@ -172,4 +172,12 @@ def check_whole_days(region):
     return len(minutes) > 40, f"{len(minutes)} requests in 40 s: {minutes[:40]}; {problems}"
 
 
-run_selected_cases(check_empty_range, check_slow_feed, check_whole_days, check_late_feed, check_stalled_feed, check_restart, check_limited_feed)
+run_selected_cases(
+    check_empty_range,
+    check_slow_feed,
+    check_whole_days,
+    check_late_feed,
+    check_stalled_feed,
+    check_restart,
+    check_limited_feed,
+)
