@@ -53,7 +53,7 @@ The feeds' long outages are steps of the site's wall clock, made with `../pulls/
 
 ## Promises checked
 
-- **Held:** U14, and U30 without a change of the mapping.
+- **Held:** U30 without a change of the mapping.
 - **Broken:** I22, U10, U16, U30, as above.
 
 ## Leads
@@ -66,3 +66,5 @@ The feeds' long outages are steps of the site's wall clock, made with `../pulls/
 
 ## What was read
 
+The last commit read in `sources/` and `ingest/` is 1090af59. With it, the cases of QY2 to QY6 pass, as do five cases of `../gaps/limited_feeds.py`.
+QY1's loop has ended, but `check_empty_range` and `check_limited_feed` still show QY7. Not read: most of the fixes' tests, and `client.py`.
