@@ -15,12 +15,24 @@ the difference describes one detector's curve on the expired day, relative to it
 
 At 28 days, 11% of the repeated times changed by over 0.03 with one member. What an attack recovers from it was not measured.
 
-**No fix was built.** These were examined on paper.
+**A fix that is built, but not applied.** [experiments/shared_days.patch](../experiments/shared_days.patch) hides, in the sent inputs only, each earlier day's reading that fewer than `group_size` members of its pool have.
+An expiry then changes that many members, or none. It covers live and training rows, and pools across blocks. The site's own forecast keeps all readings. It is not in `src/`, because no independent tester has tried it, and because of its cost.
 
-| Option | Why not yet |
+| | Without | With |
+|---|---|---|
+| Largest change with one member, at 3, 7 and 28 days | 0.69, 0.57, 0.37 | 0.002, 0.000, 0.000 |
+| The test below | Fails | Passes, like the other 122 of sent values, pools and disclosure |
+| METR-LA `mature`: MAE of `joint` at 15, 30 and 60 minutes | 2.777, 3.180, 3.615 | 2.777, 3.180, 3.612 |
+| CPU time per encoded batch, 6 detectors with 5% gaps, three alternate runs, ms | 0.74, 0.62, 0.64 | 1.24, 1.12, 1.61 |
+
+The backtest has one seed, interleaved ownership, the first 30 days, the middle span, `low_count = 0`, 1,500 initial updates and 12 an hour. `splitcast leakage`, a data set with frequent gaps of single detectors, and a hub were not measured.
+
+**Next step.** The patch reads each window and builds its inputs a second time, which a hub's step thread cannot afford. Skip that for chunks without a gap, and build only the changed columns. Pass the simulated outage as an argument, and not in the digest's row.
+Use `low_count_group_size` for quiet pools, and keep the rounding of a new detector's first readings. Then measure a hub and AMSTERDAM. Applying it changes the values of sent times once, so that upgrade must withhold them.
+
+| Option, not built | Why not |
 |---|---|
 | Block a pool's times whenever an hour expires in which too few members had readings | Up to 42 later days read that hour, so each gap of a detector would withhold most of its pool's past. |
 | Send only the times whose earlier days are all still in the window | That leaves 14 of 56 days, and none of a window under 42. |
-| Give the sent profile only the readings of hours in which all members of the pool had one | It ends the leak, but the profiles are computed per detector before the pooling, and the encoder was pretrained on those. It needs a backtest and `splitcast leakage`. |
 
 **Test.** The expected failure `test_expiry_of_the_readings_of_too_few_members_gives_no_time_a_second_value[1]` in tests/engine/test_sent_values.py. Its other case is the control.
