@@ -19,7 +19,7 @@ from splitcast.ingest.stored_lanes import StoredLanes
 from splitcast.schema.readings import ReadingBlock, ReadingParts
 from splitcast.storage.readings.changes import ChangePlanner, OperationWriter, run_operations
 from splitcast.storage.readings.operations import OperationResult
-from splitcast.storage.readings.post_writer import PostWriter
+from splitcast.storage.readings.post_writer import PostTimeoutError, PostWriter
 from splitcast.storage.readings.posts import (
     RequestKey,
     match_first_attempt,
@@ -109,9 +109,14 @@ class ReadingService:
             store_post = partial(store_post, deadline=queue_time + BULK_TIMEOUT_S)
         if times := self._select_split_times(submission):
             key = (key or RequestKey(secrets.token_hex(16)))._replace(split_times=times)
-        result = store_post(contents, key, arrival_time)
-        if result.is_conflict and key and (key := self._match_first_attempt(contents, key)):
+        try:
             result = store_post(contents, key, arrival_time)
+            if result.is_conflict and key and (key := self._match_first_attempt(contents, key)):
+                result = store_post(contents, key, arrival_time)
+        except PostTimeoutError as error:  # its rows count once a repetition is confirmed
+            uncounted = submission._replace(accepted_count=0, rejection_counts={}, unknown_ids=[])
+            self.observer.observe_result(uncounted, error.result)
+            raise
         if not result.is_conflict:
             self.observer.observe_result(submission, result)
         return result

@@ -8,9 +8,6 @@ from splitcast.storage.readings.records import Records
 from tests.worker.endpoints.test_readings_endpoint import feed, record_operations  # noqa: F401
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="QX5: the observer gets no result of a partial post"
-)
 def test_post_that_ends_at_its_deadline_reports_overwritten_readings(feed, monkeypatch):  # noqa: F811
     monkeypatch.setattr(posts, "MAX_OPERATION_ROW_COUNT", 1)
     feed.post_rows([(0, 10), (5, 10), (10, 10)], source_interval="300")

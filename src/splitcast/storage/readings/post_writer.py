@@ -31,6 +31,15 @@ OVERTAKEN_MESSAGE = "later posts were stored first; repeat the request"
 MAX_STAMP_INCREMENT = 256  # a STAMP_STEP has room for all posts that the queues admit
 
 
+class PostTimeoutError(ReplicaUnavailableError):
+    def __init__(self, result: OperationResult) -> None:
+        super().__init__(
+            "the post was not completed in time, because it writes many intervals or has waited "
+            "for other large ones; repeat it with the same key, or use `site import`"
+        )
+        self.result = result  # of the part that was stored
+
+
 class StoredPost(NamedTuple):
     """Like a `Post`, in less memory."""
 
@@ -81,7 +90,8 @@ class PostWriter:
             max((block.timestamps.item(-1) for block in blocks), default=0) + self._interval_s,
             frozenset().union(*(block.detector_ids for block in blocks)),
         )
-        _check_deadline(deadline)
+        if read_monotonic() > deadline:
+            raise PostTimeoutError(OperationResult())
         first, *others = plan_request(contents, key)
         with self._exclude_overlapping_posts(post) as stamp:
             try:
@@ -99,7 +109,8 @@ class PostWriter:
         # The others get the same stamp, and the sum of all results.
         results = [result]
         for operation in others:
-            _check_deadline(deadline)
+            if read_monotonic() > deadline:
+                raise PostTimeoutError(results[-1])
             results.append(self._writer(operation))
         return replace(results[-1], is_superseded=any(item.is_superseded for item in results))
 
@@ -161,11 +172,3 @@ class PostWriter:
             oldest = posts.popleft()
             self._stored_id_count -= len(oldest.detector_ids)
             self._forgotten_time = max(self._forgotten_time, oldest.arrival_time)
-
-
-def _check_deadline(deadline: float) -> None:
-    if read_monotonic() > deadline:
-        raise ReplicaUnavailableError(
-            "the post was not completed in time, because it writes many intervals or has waited "
-            "for other large ones; repeat it with the same key, or use `site import`"
-        )
