@@ -23,9 +23,10 @@ An expiry then changes that many members, or none. It covers live and training r
 | Largest change with one member, at 3, 7 and 28 days | 0.69, 0.57, 0.37 | 0.002, 0.000, 0.000 |
 | The test below | Fails | Passes, like the other 122 of sent values, pools and disclosure |
 | METR-LA `mature`: MAE of `joint` at 15, 30 and 60 minutes | 2.777, 3.180, 3.615 | 2.777, 3.180, 3.612 |
+| METR-LA `faulty` | 6.248, 6.473, 6.780 | 6.248, 6.472, 6.782 |
 | CPU time per encoded batch, 6 detectors with 5% gaps, three alternate runs, ms | 0.74, 0.62, 0.64 | 1.24, 1.12, 1.61 |
 
-The backtest has one seed, interleaved ownership, the first 30 days, the middle span, `low_count = 0`, 1,500 initial updates and 12 an hour. `splitcast leakage`, a data set with frequent gaps of single detectors, and a hub were not measured.
+The backtests have one seed, interleaved ownership, the first 30 days, the middle span, `low_count = 0`, 1,500 initial updates and 12 an hour. `splitcast leakage`, a data set with frequent gaps of single detectors, and a hub were not measured.
 
 **Next step.** The patch reads each window and builds its inputs a second time, which a hub's step thread cannot afford. Skip that for chunks without a gap, and build only the changed columns. Pass the simulated outage as an argument, and not in the digest's row.
 Use `low_count_group_size` for quiet pools, and keep the rounding of a new detector's first readings. Then measure a hub and AMSTERDAM. Applying it changes the values of sent times once, so that upgrade must withhold them.
