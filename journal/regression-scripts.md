@@ -61,6 +61,7 @@ A second collection reproduces the bugs of 0.7.0. These runs had 3 jobs on 3 or 
 |---|---|---|---|
 | a865c073 | PS, WK, MB, DR, HS, VA | 130 of 134 | Two need [a patch of their set-up](experiments/finds/empty_embeddings.patch). PS21's lost readings, which is [PS29](mqtt-window.md). DR1's had 503s for 3 s, and passes since [the paced links](paced-links.md). |
 | 6ccad71e | DR, HS, OV1 to OV4 | 36 of 37 | OV3's had a p99 of 359 ms, while other scripts shared its site's core. Alone, it had 3, 3 and 12 ms in three runs, against a limit of 100. |
+| b4effa33, with 9 jobs on 32 cores | PS, WK, MB, VA | 98 of 101 | The same two need that patch. One of WK20's showed [QZ1](bugs/bug-qz1-log-margin-without-replicas.md), and passes since its fix. |
 
 On 6ccad71e, `verification.upgrade` from 0.7.0 passed its 205 checks, and `verification.harness --replicas --sites 3` found no violation and missed no limit. Each ran once.
 

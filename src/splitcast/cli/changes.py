@@ -21,6 +21,7 @@ from splitcast.region.documents import get_document_directory
 from splitcast.region.local_time import parse_local_time
 from splitcast.region.manifest_file import MANIFEST_FILE
 from splitcast.schema.readings import ReadingBlock, ReadingParts
+from splitcast.settings.replica_settings import read_replica_settings
 from splitcast.settings.site_configuration import SiteConfiguration, load_site_configuration
 from splitcast.storage.backup.known_version import require_readings
 from splitcast.storage.common.mounts import require_mounted_state
@@ -60,9 +61,10 @@ class ReadingEditor:
         self._manifest_data = b""
         self._aliases = configuration.detector_aliases
         self._directory = configuration.directory
+        self._has_log = read_replica_settings(self._directory) is not None
 
     def writer(self, operation: Operation) -> OperationResult:
-        self.store.require_capacity(operation)
+        self.store.require_capacity(operation, self._has_log)
         self._require_same_aliases()
         result = self._writer(operation)
         self._require_same_aliases()

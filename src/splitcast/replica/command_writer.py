@@ -22,7 +22,7 @@ class ReplicatedCommandWriter(CommandWriter):
         self._channel, self._readings = channel, readings
 
     def apply_operation(self, operation: Operation, job_id: int = 0) -> OperationResult:
-        self._readings.require_capacity(operation)
+        self._readings.require_capacity(operation, has_log=True)
         command = build_readings_command(operation)
         return decode_result(self._channel.call_method(Replica.commit_command, command, job_id))
 

@@ -164,13 +164,14 @@ def test_posts_leave_disk_space_for_a_finalization(store, monkeypatch, has_reser
     store.require_capacity(post)
     if has_reserve:  # which leaves nothing for a replica's log
         monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=500_000))
+        store.require_capacity(post)  # a site without replicas has no log
     else:
         monkeypatch.setattr(store.environment, "reserve_pages", lambda size: size < used_bytes // 2)
     with pytest.raises(StorageError, match="No space left"):
-        store.require_capacity(post)
+        store.require_capacity(post, has_log=has_reserve)
     run_plan(store, "plan_deletion", None, None, None)
     run_plan(store, "plan_finalization", store.list_changes(), START)
-    store.require_capacity(post)
+    store.require_capacity(post, has_log=has_reserve)
 
 
 def test_retention_does_not_wait_for_the_history(store, clock):

@@ -190,14 +190,14 @@ class ReadingStore:
         except OSError as error:
             raise StorageError(f"cannot write {path}: {error}") from error
 
-    def require_capacity(self, operation: Operation) -> None:
+    def require_capacity(self, operation: Operation, has_log: bool = False) -> None:
         """Refuse new readings while the store is full. Call it before `operation` is logged.
 
         A logged operation that does not fit would block all later ones, including retention.
         """
         max_bytes = MAX_USED_SHARE * self._map_size
         is_addition = isinstance(operation, StoreReadings | ImportReadings)
-        if is_addition and not self._reserve_space():
+        if is_addition and not self._reserve_space(has_log):
             raise StorageError(
                 f"store {self._directory} failed: {os.strerror(errno.ENOSPC)}; free space on its "
                 f"disk, {FULL_STORE_REMEDY}"
@@ -208,10 +208,10 @@ class ReadingStore:
                 f"records; {FULL_STORE_REMEDY}"
             )
 
-    def _reserve_space(self) -> bool:
+    def _reserve_space(self, has_log: bool = False) -> bool:
         """Return whether the operations that free space would still have room for their writes.
 
-        As much must be free outside the store, since a replica first writes them to its log.
+        With `has_log`, as much must be free outside the store, since a replica first logs them.
         """
         environment = self.environment
         used_bytes = environment.count_used_bytes()
@@ -220,7 +220,7 @@ class ReadingStore:
         if byte_count < MIN_RESERVED_BYTES:
             return True
         has_reserve = environment.reserve_pages(byte_count)
-        if has_reserve and environment.count_available_bytes() > byte_count:
+        if has_reserve and not (has_log and environment.count_available_bytes() <= byte_count):
             return True
         return environment.count_free_bytes() > byte_count
 
