@@ -61,10 +61,9 @@ class ReadingEditor:
         self._manifest_data = b""
         self._aliases = configuration.detector_aliases
         self._directory = configuration.directory
-        self._has_log = read_replica_settings(self._directory) is not None
 
     def writer(self, operation: Operation) -> OperationResult:
-        self.store.require_capacity(operation, self._has_log)
+        self.store.require_capacity(operation, read_replica_settings(self._directory) is not None)
         self._require_same_aliases()
         result = self._writer(operation)
         self._require_same_aliases()
